@@ -53,7 +53,7 @@ type IndexStatus struct {
 	// Ended says that the operators have ended the chain. The index then answers with IndexEnded. Successor is set once its nodes know one.
 	Ended     bool       `json:"ended,omitzero"`
 	Successor chain.Hash `json:"successor,omitzero"`
-	// WebhooksHeld says that the index sends none for now, because it cannot tell that its payments still stand.
+	// WebhooksHeld says that the index holds back those whose payments it cannot tell to stand.
 	WebhooksHeld bool      `json:"webhooks_held,omitzero"`
 	AsOf         IndexAsOf `json:"as_of"`
 }

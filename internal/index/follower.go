@@ -207,6 +207,7 @@ func (f *follower) prepare(ctx context.Context) error {
 	f.freshness.update(func() {
 		f.freshness.ready, f.freshness.conflict, f.freshness.unconfirmed = true, held.Conflict, unclean && progress.Locked > 0
 	})
+	f.webhooks.Resume(progress) // No node may answer for long.
 	return nil
 }
 

@@ -174,6 +174,14 @@ func (f *freshness) vouchesForLocks(network *chain.Network) bool {
 	return !f.conflict.Found && f.confirmed != nil && lastRestart(f.confirmed) == lastRestart(network) && !f.isSilent()
 }
 
+// vouchesForSeals reports whether sealed rows stand. No restart, fork or successor undoes one unless a third of the validators have failed,
+// so they need no node's word. But after a start, the nodes first get a moment to tell of such a case.
+func (f *freshness) vouchesForSeals() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.ready && !f.conflict.Found && steadyNow().Sub(f.started) > silentAfter
+}
+
 func (f *freshness) isSilent() bool { return steadyNow().Sub(f.heardAt) > silentAfter }
 
 // noteCurrent notes that a node was current at a time.

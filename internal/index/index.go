@@ -107,7 +107,8 @@ func Run(ctx context.Context, config Config) error {
 	defer follow.note.flush()
 	webhooks := webhook.NewDispatcher(webhook.Config{
 		DB: db, Access: config.Access, Groups: config.Groups, Guard: config.Guard, Dialer: config.WebhookDialer, Backoff: config.Backoff, Log: config.Log, Metrics: metrics,
-		Current: func() bool { return !fresh.Health().At(chain.Provisional).Stale }, Held: follow.holdsWebhooks,
+		Current:     func() bool { return !fresh.Health().At(chain.Provisional).Stale },
+		Unconfirmed: follow.holdsWebhooks, Held: func() bool { return follow.holdsWebhooks() && !fresh.vouchesForSeals() },
 	})
 	follow.webhooks = webhooks
 	books := database.NewBooks(db)

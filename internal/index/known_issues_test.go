@@ -53,16 +53,7 @@ func TestKnownIssueAGapBesideADeadNodeHoldsWebhooks(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		f := newFixture(t, "sqlite", memnet.New())
 		s, shop := f.owingAFinalPayment()
-		must(0, s.stop())
-		ahead, emptied := f.NewNode(replica.Options{CheckpointEvery: 4}), f.NewNode(replica.Options{})
-		ahead.Follow(f.node.Node)
-		for range 2 * ancestry.Width {
-			ahead.Finalize()
-			ahead.Settle()
-		}
-		must(0, emptied.RestoreFrom(ahead))
-		f.node.Stop()
-		f.start(following(f.node, f.Serve(emptied, rpc.Limits{})))
+		f.restartWithAGap(s)
 		knownissue.Expect(t, "the retries stop, although the payment stands", shop.hearsNoMore())
 	})
 }
@@ -100,4 +91,18 @@ func TestKnownIssueAGroupsEditCountsFromWhereAStoppedIndexLeftOff(t *testing.T) 
 		heard := f.start(withAcme).heardInOrder(acme, 2)
 		knownissue.Expect(t, "it hears of the outsider's sale, and not of the member's", len(heard) == 1 && heard[0].Account == f.Address(2))
 	})
+}
+
+// restartWithAGap leaves an index one dead node, and one that has neither the history that it needs nor the hashes of its rows.
+func (f *fixture) restartWithAGap(s *service) *service {
+	must(0, s.stop())
+	ahead, emptied := f.NewNode(replica.Options{CheckpointEvery: 4}), f.NewNode(replica.Options{})
+	ahead.Follow(f.node.Node)
+	for range 2 * ancestry.Width {
+		ahead.Finalize()
+		ahead.Settle()
+	}
+	must(0, emptied.RestoreFrom(ahead))
+	f.node.Stop()
+	return f.start(following(f.node, f.Serve(emptied, rpc.Limits{})))
 }

@@ -1,11 +1,13 @@
 package index_test
 
 import (
+	"net/http"
 	"testing"
 	"time"
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/lab/memnet"
 )
 
 func TestAtTheLevelSealedPaymentsWebhooksAndExpiriesWaitForASeal(t *testing.T) {
@@ -81,4 +83,56 @@ func TestSealedTotalsLeaveOutTheUnsealedPartOfASavedSegment(t *testing.T) {
 			t.Errorf("%d payments count as sealed", got)
 		}
 	})
+}
+
+func TestNoSilenceHoldsBackASealedPayment(t *testing.T) {
+	crash := func(f *fixture, s *service) *service {
+		must(0, s.stop())
+		must(f.sql().Exec("UPDATE progress SET running = 1"))
+		return f.start()
+	}
+	for name, fault := range map[string]func(*fixture, *service) *service{
+		"a halt":                func(f *fixture, s *service) *service { f.node.SetHealth(true, true); return s },
+		"a crash in a halt":     func(f *fixture, s *service) *service { f.node.SetHealth(true, true); return crash(f, s) },
+		"a crash without nodes": func(f *fixture, s *service) *service { f.node.Stop(); return crash(f, s) },
+		"a gap":                 (*fixture).restartWithAGap,
+	} {
+		memnet.Run(t, name, func(t *testing.T) {
+			f := newFixture(t, "sqlite", memnet.New())
+			s, shop := f.owingASealedPayment()
+			f.node.Finalize(f.Purchase(0, 1, 200))
+			s = fault(f, s.catchUp())
+			time.Sleep(6 * time.Second)
+			before := len(shop.all())
+			shop.answer(http.StatusOK)
+			time.Sleep(10 * time.Second)
+			if heard := shop.all()[before:]; len(heard) != 1 || heard[0].Payment.Amount != 100 {
+				t.Errorf("the shop has heard %v", types(heard))
+			}
+			if page, failure := try[api.PaymentPage](s, "/v1/payments?level=sealed"); failure != nil || len(page.Payments) != 1 || !page.AsOf.Stale {
+				t.Errorf("the index lists %d payments: %v", len(page.Payments), failure)
+			}
+		})
+	}
+}
+
+func TestTheChainsEndHoldsBackEvenASealedPayment(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := newFixture(t, "sqlite", memnet.New())
+		s, shop := f.owingASealedPayment()
+		must(0, f.node.EndChain())
+		s.awaitStatus("the end", func(status api.IndexStatus) bool { return status.Ended })
+		if !shop.hearsNoMore() {
+			t.Error("the retries go on")
+		}
+	})
+}
+
+func (f *fixture) owingASealedPayment() (*service, *receiver) {
+	f.inLatestProtocol()
+	s, shop := f.owingAFinalPayment()
+	sealed := chain.Attestation{Stage: chain.StageSeal, Header: f.node.Finalize().Header}
+	must(0, f.node.Seals().Keep(f.node.Attest(sealed, f.node.Network().Supermajority())))
+	s.awaitStatus("the seal", func(status api.IndexStatus) bool { return status.AsOf.Sealed == sealed.Header.Seq })
+	return s, shop
 }

@@ -1,6 +1,6 @@
 # A halt holds all webhooks, also retries that are due
 
-This is [a known issue](../../docs/known-issues.md#clients). `clients/known-halt-holds-webhooks` shows it.
+Part of this is still [a known issue](../../docs/known-issues.md#clients). `clients/known-halt-holds-webhooks` shows it.
 
 **Found by** a comparison of the documents with the promised times of retries.
 
@@ -9,7 +9,11 @@ This is [a known issue](../../docs/known-issues.md#clients). `clients/known-halt
 **Cause.** It is the cost of [a fix](cut-off-reader-lets-undone-webhooks-out.md). An index whose nodes are in touch with a minority hears the same whether the other validators are dead, or have been restarted by force without its payment.
 It must act alike in both cases, and a false `final` can cost a shop its goods, where a late one costs time.
 
-These ways out were weighed on paper.
+**Fix, for sealed payments.** The index has verified their seals itself, and no restart, fork or successor undoes one unless a third of the validators lie or are gone for good. So it sends their messages in any silence, to endpoints of every level, and answers at `sealed` after a crash. A known conflict or end still holds everything.
+
+**Cost.** If a successor was exported with `--few-reports` and lacks a sealed payment, an index that has not heard of the end can still deliver that payment's message. Its revocation follows at the adoption.
+
+**What remains.** The last unsealed blocks wait, and so does everything since sealing paused, or before version 3. These ways out were weighed on paper.
 
 | send during a halt | why not |
 |---|---|
@@ -22,4 +26,4 @@ These ways out were weighed on paper.
 
 One current node is enough already, [even if it lacks the history](known-silence-and-gap-hold-webhooks.md). A shop that would rather take the risk can ask the index, which answers in a halt, and says `stale`.
 
-**Test.** `TestKnownIssueAHaltHoldsTheWebhooksOfFinalPayments`.
+**Tests.** `TestNoSilenceHoldsBackASealedPayment`, `TestTheChainsEndHoldsBackEvenASealedPayment` and `TestKnownIssueAHaltHoldsTheWebhooksOfFinalPayments`.

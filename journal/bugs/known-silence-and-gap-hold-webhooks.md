@@ -12,6 +12,6 @@ The client passes it on if the node is current, all others have been tried, and 
 
 **Cost.** A new field in `reset`, which older clients ignore.
 
-**What remains.** If nobody in reach has the hashes, or the node is of an earlier build, the webhooks still wait for the dead node. That is [a known issue](../../docs/known-issues.md#clients).
+**What remains.** If nobody in reach has the hashes, or the node is of an earlier build, the webhooks of [unsealed](known-halt-holds-webhooks.md) payments still wait for the dead node. That is [a known issue](../../docs/known-issues.md#clients).
 
 **Test.** `TestAGapBesideADeadNodeHoldsWebhooksOnlyUntilACurrentNodeShowsThatItHasKeptTheRows`, in `internal/index`.

@@ -119,16 +119,19 @@ func (c *Config) checkConflict(r *http.Request) error {
 		return failure(api.IndexEnded, "the operators have ended the chain, and the index has not adopted a successor yet")
 	case health.Conflict:
 		return failure(api.IndexConflict, "the index holds a branch of the chain that the nodes have abandoned. Ask a current node, or an index with a new database")
-	case health.Unconfirmed:
+	case health.Unconfirmed && !asksForSealed(r):
 		return failure(api.IndexBehind, "the index did not stop cleanly, and no current node has confirmed its payments since. %s", grantOf(r.Context()).problem(health))
 	}
 	return nil
 }
 
+// asksForSealed reports whether an answer will rest on seals alone, which need no node to confirm them.
+func asksForSealed(r *http.Request) bool { return r.URL.Query().Get("level") == chain.Sealed.String() }
+
 // unlessConflict checks before any work is done. A query checks again once it has its answer.
 func (c *Config) unlessConflict(next http.Handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		if c.Follower.Health().Unconfirmed && !slices.Contains(openInConflict, r.Pattern) {
+		if c.Follower.Health().Unconfirmed && !asksForSealed(r) && !slices.Contains(openInConflict, r.Pattern) {
 			c.awaitHealth(r.Context(), func(h Health) bool { return !h.Unconfirmed || h.Ended || h.Conflict })
 		}
 		if err := c.checkConflict(r); err != nil {

@@ -75,7 +75,13 @@ func (c *courier) run(ctx context.Context) {
 			rest.Reset(c.fetch(ctx))
 			continue
 		}
+		var recheck <-chan time.Time // No alarm says when the index is current again.
+		if c.queuedIn.level > c.sender.endpoint.Level {
+			recheck = time.After(2 * recordAfter)
+		}
 		select {
+		case <-recheck:
+			wanted = wanted || c.outlook(c.sender.endpoint.Level) != c.queuedIn
 		case <-c.alarm:
 			wanted = true
 		case <-rest.C:
@@ -138,9 +144,6 @@ func (c *courier) fetch(ctx context.Context) time.Duration {
 		slices.DeleteFunc(c.queue, func(m database.Message) bool { return m.Priority > wanted.Above }),
 	)
 	rest := longestRest
-	if c.queuedIn.level != endpoint.Level && c.owed.Load() > c.fetched.Load() {
-		rest = 2 * recordAfter // No alarm says when the index is current again.
-	}
 	if !retry.IsZero() {
 		rest = min(rest, time.Until(retry))
 	}

@@ -44,7 +44,9 @@ type Config struct {
 	Backoff []time.Duration
 	// Current reports whether the index can vouch for its provisional payments.
 	Current func() bool
-	// Held, unless it is nil, reports whether even its final payments may have been undone. Nothing is sent meanwhile.
+	// Unconfirmed, unless it is nil, reports whether even its final payments may have been undone. Only sealed ones are sent meanwhile.
+	Unconfirmed func() bool
+	// Held, unless it is nil, reports whether nothing may be sent.
 	Held func() bool
 	// Access, unless it is nil, lists the tokens besides the operator's.
 	Access  *access.List
@@ -200,8 +202,11 @@ type outlook struct {
 }
 
 // outlook makes an endpoint for provisional payments wait for locks while the index is not current,
-// since the chain may have revoked a payment without the index knowing.
+// since the chain may have revoked a payment without the index knowing. Likewise all wait for seals while it is unconfirmed.
 func (d *Dispatcher) outlook(level chain.Level) outlook {
+	if d.config.Unconfirmed != nil && d.config.Unconfirmed() {
+		level = chain.Sealed
+	}
 	if level > chain.Provisional {
 		return outlook{level: level, writers: d.writers.Load()}
 	}

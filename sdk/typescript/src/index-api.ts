@@ -35,7 +35,7 @@ export interface IndexStatus {
   /** Set if the operators have ended the chain, until the index adopts the `successor`. It then answers nothing about payments. */
   ended?: true;
   successor?: Hex;
-  /** Set while the index sends no webhooks, because it cannot tell that its payments still stand. */
+  /** Set while the index holds back the webhooks whose payments it cannot tell to stand. */
   webhooks_held?: true;
   as_of: IndexAsOf;
 }
