@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -35,7 +34,7 @@ func (s *Service) transactionCount(ctx context.Context, args arguments) (any, er
 		for s.outbox.taken(turn{account.Address, account.Nonce}) {
 			account.Nonce++
 		}
-		s.quoted.Add(turn{account.Address, account.Nonce}, time.Now())
+		s.noteQuote(turn{account.Address, account.Nonce})
 	}
 	return hexutil.Uint64(account.Nonce), err
 }

@@ -30,14 +30,14 @@ func (s *Service) sendRaw(ctx context.Context, args arguments) (any, error) {
 	if err := args.into(1, &raw); err != nil {
 		return nil, err
 	}
-	payment, err := s.send(ctx, raw)
+	payment, err := s.sendBytes(ctx, raw)
 	if err != nil {
 		return nil, err
 	}
 	// A wallet that went on sooner would sign its next payment with the same nonce. If that were for
 	// the same payee and amount, it would pass for a repeat of this one.
-	if at, ok := s.quoted.Peek(turnOf(payment)); ok {
-		wait.For(ctx, nonceCache-time.Since(at))
+	if last, ok := s.quoted.Peek(turnOf(payment)); ok {
+		wait.For(ctx, nonceCache-time.Since(last.at))
 	}
 	return payment.Transfer.Hash, nil
 }
@@ -49,7 +49,7 @@ func (s *Service) sendRawSync(ctx context.Context, args arguments) (any, error) 
 	if err := args.into(1, &raw, &timeoutMS); err != nil {
 		return nil, err
 	}
-	payment, err := s.send(ctx, raw)
+	payment, err := s.sendBytes(ctx, raw)
 	if err != nil {
 		return nil, err
 	}
@@ -66,9 +66,7 @@ func (s *Service) sendRawSync(ctx context.Context, args arguments) (any, error) 
 	return receipt, nil
 }
 
-// send fails only if the transfer has not executed, and will not by this node's doing. A wallet has two readings of the answer,
-// "sent" and "pay again", so a repeat and a send in doubt succeed, and the node sees them through.
-func (s *Service) send(ctx context.Context, raw []byte) (*chain.Payment, error) {
+func (s *Service) sendBytes(ctx context.Context, raw []byte) (*chain.Payment, error) {
 	if !s.recovering.Acquire(ctx, LongestCall) {
 		return nil, ErrBusy
 	}
@@ -77,21 +75,27 @@ func (s *Service) send(ctx context.Context, raw []byte) (*chain.Payment, error) 
 	if err != nil {
 		return nil, err
 	}
+	return payment, s.sendUnlessTwin(ctx, payment)
+}
+
+// send fails only if the transfer has not executed, and will not by this node's doing. A wallet has two readings of the answer,
+// "sent" and "pay again", so a repeat and a send in doubt succeed, and the node sees them through.
+func (s *Service) send(ctx context.Context, payment *chain.Payment) error {
 	switch {
 	case s.spent(turnOf(payment)):
-		return payment, s.explainSpent(ctx, payment)
+		return s.explainSpent(ctx, payment)
 	case s.outbox.renew(payment, time.Now()):
-		return payment, nil
+		return nil
 	case s.Replica.Payments.JustSettled(payment.ID, 0):
 		s.adopt(payment)
-		return payment, nil
+		return nil
 	case s.outbox.mayExecute(payment.Transfer.Hash):
 	case ctx.Err() != nil: // The node is stopping, or the wallet has given up.
-		return nil, ErrBusy
+		return ErrBusy
 	case s.outbox.size() >= mostSent:
-		return nil, &Error{Code: codeLimit, Message: "txpool is full"}
+		return &Error{Code: codeLimit, Message: "txpool is full"}
 	}
-	return payment, s.deliver(ctx, payment)
+	return s.deliver(ctx, payment)
 }
 
 // spent reports whether a locked transfer has used a turn.
