@@ -170,7 +170,7 @@ func (h *historyCommand) Run(ctx context.Context, out io.Writer) error {
 // noneFound denies no more than was searched, since whoever reads it may pay again.
 func (h *historyCommand) noneFound(asOf api.IndexAsOf) error {
 	text := fmt.Sprintf("the index has no %v payment with the reference %q", chain.Level(h.Level), *h.Reference)
-	if h.Direction+h.From+h.To+h.Page != "" {
+	if h.Direction+h.From+h.To+h.Month+h.Page != "" {
 		text += " among those that the other flags select"
 	}
 	if asOf.Since != 0 {

@@ -25,7 +25,7 @@ type Books struct {
 func NewBooks(db *DB) *Books { return &Books{db: db} }
 
 // ErrCounting means that the books have yet to catch up with the payments, or with a change to a group.
-var ErrCounting = errors.New("the index is still adding up the payments of a new or changed group")
+var ErrCounting = errors.New("the index is still adding up the payments of a new or changed group, or waits for the seals that you asked for")
 
 // One step reads a segment's rows in so many batches. A query adds up to batchesOfTail batches that have yet to be counted.
 const batchesPerSegment, batchesOfTail = 16, 4
