@@ -34,7 +34,9 @@ func (s *Service) transactionCount(ctx context.Context, args arguments) (any, er
 		for s.outbox.taken(turn{account.Address, account.Nonce}) {
 			account.Nonce++
 		}
-		s.noteQuote(turn{account.Address, account.Nonce})
+	}
+	if err == nil && (t.level == chain.Provisional || t.level == chain.Locked) {
+		s.noteQuote(turn{account.Address, account.Nonce}, t.level)
 	}
 	return hexutil.Uint64(account.Nonce), err
 }

@@ -36,8 +36,8 @@ func (s *Service) sendRaw(ctx context.Context, args arguments) (any, error) {
 	}
 	// A wallet that went on sooner would sign its next payment with the same nonce. If that were for
 	// the same payee and amount, it would pass for a repeat of this one.
-	if last, ok := s.quoted.Peek(turnOf(payment)); ok {
-		wait.For(ctx, nonceCache-time.Since(last.at))
+	if last, ok := s.quoted.Peek(turnOf(payment)); ok && !last.pending.IsZero() {
+		wait.For(ctx, nonceCache-time.Since(last.pending))
 	}
 	return payment.Transfer.Hash, nil
 }

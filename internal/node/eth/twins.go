@@ -16,22 +16,28 @@ const twinQuotes, twinWait = time.Second, 250 * time.Millisecond
 
 var errTwin = errors.New("already known: another call is sending these very bytes, and they pay only once. If this is a second payment, sign it with the next nonce")
 
-// A quote says when a turn was last given out as the pending nonce, and whether it had been just before.
-type quote struct {
-	at    time.Time
-	twice bool
-}
+// A quote says when a turn was last given out as the pending nonce, and as the latest, which web3.js signs with.
+// twice is when it was last given out in the same way as just before.
+type quote struct{ pending, latest, twice time.Time }
 
-func (s *Service) noteQuote(t turn) {
+func (s *Service) noteQuote(t turn, level chain.Level) {
 	s.quoting.Lock()
 	defer s.quoting.Unlock()
-	last, _ := s.quoted.Peek(t)
-	s.quoted.Add(t, quote{time.Now(), time.Since(last.at) < twinQuotes})
+	q, _ := s.quoted.Peek(t)
+	last, now := &q.latest, time.Now()
+	if level == chain.Provisional {
+		last = &q.pending
+	}
+	if now.Sub(*last) < twinQuotes {
+		q.twice = now
+	}
+	*last = now
+	s.quoted.Add(t, q)
 }
 
 // sendUnlessTwin is send for any transfer but the second of two twins.
 func (s *Service) sendUnlessTwin(ctx context.Context, payment *chain.Payment) error {
-	if last, _ := s.quoted.Peek(turnOf(payment)); !last.twice {
+	if last, _ := s.quoted.Peek(turnOf(payment)); time.Since(last.twice) > LongestCall {
 		return s.send(ctx, payment)
 	}
 	waiting, cancel := context.WithTimeout(ctx, twinWait)

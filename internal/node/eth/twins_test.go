@@ -11,20 +11,21 @@ import (
 
 func TestOfTwoEqualPaymentsAtOnceOnlyOneSucceeds(t *testing.T) {
 	for name, c := range map[string]struct {
-		quotes      int
+		quotes      string
 		hangUp, gap time.Duration
 		refused     bool
 	}{
-		"two payments":            {2, time.Minute, 100 * time.Millisecond, true},
-		"one that is sent twice":  {1, time.Minute, time.Millisecond, false},
-		"a retry after a hang-up": {2, 50 * time.Millisecond, 100 * time.Millisecond, false},
-		"a later retry":           {2, time.Minute, 300 * time.Millisecond, false},
+		"two payments":            {"pending pending", time.Minute, 100 * time.Millisecond, true},
+		"two by web3.js":          {"latest latest", time.Minute, 100 * time.Millisecond, true},
+		"one that is sent twice":  {"latest pending", time.Minute, time.Millisecond, false},
+		"a retry after a hang-up": {"pending pending", 50 * time.Millisecond, 100 * time.Millisecond, false},
+		"a later retry":           {"pending pending", time.Minute, 300 * time.Millisecond, false},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			f := newFixture()
 			transfer := f.network.Transfer(0, 0, 1, 1)
-			for range c.quotes {
-				f.ask("eth_getTransactionCount", transfer.Payer, "pending")
+			for tag := range strings.FieldsSeq(c.quotes) {
+				f.ask("eth_getTransactionCount", transfer.Payer, tag)
 			}
 			ctx, cancel := context.WithTimeout(t.Context(), c.hangUp)
 			defer cancel()
