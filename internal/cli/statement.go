@@ -40,7 +40,7 @@ type statementCommand struct {
 func (*statementCommand) Help() string {
 	return `Each row is a posting of a final, paid purchase, or a freeze, the oldest first, with its time in the zone of --tz. Money that left the account is negative, so the amounts add up to the change in its balance. The command fails rather than leave anything out. A period that is not over yet is covered up to the index's latest final block.
 
-With a period, --balances or --index, the rows come from an index. Otherwise, and with --from-block or --to-block, a node reads every block in the range, which is slow on a busy chain, and a refund is marked as one only if its original is in the range too.`
+With a period, --balances or --index, the rows come from an index. Otherwise, and with --from-block or --to-block, a node reads every block in the range, which is slow on a busy chain, and a refund is marked as one only if its original is in the range too. In a successor, only an index covers the ended chain as well.`
 }
 
 func (s *statementCommand) byBlocks() bool { return s.FromBlock != nil || s.ToBlock != 0 }
@@ -156,6 +156,9 @@ func (s *statementCommand) fromNode(ctx context.Context, table *csv.Writer) erro
 		return err
 	}
 	defer c.Close()
+	if len(c.Parents()) > 0 && !s.byBlocks() {
+		return errors.New("the statement would be incomplete: this chain goes on from one that has ended. Name an --index, or add --from-block 1 for this chain alone")
+	}
 	first, last, err := s.span(ctx, c)
 	if err != nil {
 		return err

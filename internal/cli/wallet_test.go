@@ -327,6 +327,8 @@ func TestAWalletGoesOnInASuccessorOnlyWhenItIsNamed(t *testing.T) {
 		request := regexp.MustCompile(`kestrel:[^\s']+`).FindString(w.expectOf(w.args("request --to SHOP --amount 1"+adopt), 0, ``))
 		w.expectOf(append(w.args("pay --key KEY"), request), exitFailure, `^$`)
 		w.expectOf(append(w.args("pay --key KEY"+adopt), request), 0, `final`)
+		w.expect("statement SHOP"+adopt, exitFailure, `^$`)
+		w.expect("statement SHOP --from-block 1"+adopt, 0, `^time,block`)
 		w.expect(pay+"kept --json"+adopt, 0, `"outcome":"paid".*"chain_id".*"proof"`)
 		w.expect(pay+"lost --json"+adopt, exitExpired, `"lost":true`)
 	})
