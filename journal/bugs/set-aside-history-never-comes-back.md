@@ -17,7 +17,7 @@ For the same reason, a node whose history was needed could not give up a folder 
 **A bad block hides more than its own rows.** It spans a range of keys, and the database refuses every older row in that range, which may be all headers. So the search reads each table by itself once the database fails.
 
 **What is left.** A validator whose vote is needed still stops. The sector may hold that vote, or a block that only it and a dead validator have locked, and no other copy exists.
-A database whose manifest or log cannot be read is not searched. Nor does a pruning validator give up a folder unless others hold all of it, since an empty disk does not fetch what it alone kept for an archive.
+A node whose history is needed does not give up a database whose log cannot be read. Nor does a pruning validator give up a folder unless others hold all of it, since an empty disk does not fetch what it alone kept for an archive.
 
 **Cost.** None on a payment's path. A rebuild replays receipts of up to 50 times the ledger's size before the node serves, where it used to load a peer's snapshot: for a ledger of gigabytes, that may be hours. We did not measure it. History that comes back takes its room twice, until the operator deletes the old folder.
 

@@ -17,8 +17,8 @@ import (
 	"kestrel/internal/state/store"
 )
 
-// A database with a bad sector in its tables can be searched for history, and one with that in its manifest cannot.
-const tables, manifests = "*.sst", "MANIFEST-*"
+// A bad sector in a log would cost history, which one in a manifest does not.
+const tables, manifests, logs = "*.sst", "MANIFEST-*", "*.log"
 
 // spoilDatabase gives some files of a stopped node a bad sector each, and then has it fail to start three times.
 func spoilDatabase(t *testing.T, dir, files string, run func(context.Context) error) (mend func()) {
@@ -51,7 +51,7 @@ func TestAValidatorGetsPastABadSectorUnlessItsDataIsNeeded(t *testing.T) {
 	for _, c := range []struct {
 		needed, files string
 		aside         bool
-	}{{"nothing", tables, true}, {"nothing", manifests, true}, {"its vote", tables, false}, {"its history", tables, true}, {"its history", manifests, false}} {
+	}{{"nothing", tables, true}, {"nothing", manifests, true}, {"its vote", tables, false}, {"its history", tables, true}, {"its history", manifests, true}, {"its history", logs, false}} {
 		needed := c.needed
 		t.Run(needed+" "+c.files, func(t *testing.T) {
 			memnet.Test(t, func(t *testing.T) {
@@ -104,7 +104,8 @@ func TestAReadNodeGetsPastABadSectorUnlessItsDataIsNeeded(t *testing.T) {
 		"halted chain":                {halted: true},
 		"second archive":              {archive: true, aside: true},
 		"the only archive":            {archive: true, seedRetains: time.Hour, aside: true},
-		"the only archive's manifest": {archive: true, seedRetains: time.Hour, files: manifests},
+		"the only archive's manifest": {archive: true, seedRetains: time.Hour, files: manifests, aside: true},
+		"the only archive's log":      {archive: true, seedRetains: time.Hour, files: logs},
 	} {
 		t.Run(name, func(t *testing.T) {
 			memnet.Test(t, func(t *testing.T) {

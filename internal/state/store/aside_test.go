@@ -1,6 +1,8 @@
 package store
 
 import (
+	"bytes"
+	"cmp"
 	"maps"
 	"os"
 	"path/filepath"
@@ -8,6 +10,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"kestrel/chain"
 )
 
 func TestABadBlockOfAFolderThatWasSetAsideHidesNoOlderRow(t *testing.T) {
@@ -40,5 +44,49 @@ func TestABadBlockOfAFolderThatWasSetAsideHidesNoOlderRow(t *testing.T) {
 	check(t, s.Close())
 	if !slices.Equal(found, []string{"header", "", "header"}) || !maps.Equal(before, fingerprints(t, aside)) {
 		t.Errorf("its %d tables gave %q, or the folder has changed", len(tables), found)
+	}
+}
+
+func TestAFolderThatWasSetAsideIsReadWithoutASoundDatabase(t *testing.T) {
+	const perRun, rowSize = 400, 1 << 10
+	for name, c := range map[string]struct {
+		files    string
+		damage   func(*testing.T, string)
+		mostLost int
+	}{
+		"manifest":      {"MANIFEST-*", flipBitIn, 0},
+		"lost manifest": {"MANIFEST-*", removeFile, 0},
+		"log":           {"*.log", flipBitIn, 32<<10/rowSize + 2},
+		"lost table":    {"*.sst", removeFile, perRun},
+	} {
+		t.Run(name, func(t *testing.T) {
+			dir, value := t.TempDir(), func(n uint64) []byte { return bytes.Repeat([]byte{byte(n)}, rowSize) }
+			for run := range uint64(3) {
+				s, err := Open(dir, chain.Hash{1})
+				check(t, err)
+				for n := run * perRun; n < (run+1)*perRun; n++ {
+					check(t, s.Write([]Change{{Key: Key{Table: Headers, N: n}, Value: value(n)}, {Key: Key{Table: Progress}, Value: []byte{byte(run)}}}))
+				}
+				check(t, s.Close())
+			}
+			c.damage(t, latestOfDatabase(t, dir, c.files))
+			aside, err := SetAside(dir)
+			check(t, err)
+			before, s := fingerprints(t, aside), mustOpen(t, dir, vfs.Default)
+			lost, progress := 3*perRun, []byte(nil)
+			check(t, s.VisitSetAside(func(other *Store) bool {
+				for n := range uint64(3 * perRun) {
+					if row, _ := other.Get(Headers, n); bytes.Equal(row, value(n)) {
+						lost--
+					}
+				}
+				progress, err = other.Get(Progress, 0)
+				return true
+			}))
+			check(t, cmp.Or(err, s.Close()))
+			if lost > c.mostLost || !bytes.Equal(progress, []byte{2}) || !maps.Equal(before, fingerprints(t, aside)) {
+				t.Errorf("%d rows are lost, the progress is %v, or the folder has changed", lost, progress)
+			}
+		})
 	}
 }

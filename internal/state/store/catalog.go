@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"path"
 	"path/filepath"
 	"slices"
@@ -108,15 +109,19 @@ func (b *objects) readCatalogs(ctx context.Context) (sound []*catalog, wrong map
 var errMended = errors.New("the disk keeps losing rows")
 
 // Save gives the bucket all that Restore needs to make the folder as it is now, which holds so many partial blocks, and reads that back.
-// From then on Reread confirms the rows that are there now.
+// From then on Reread confirms the rows that are there now. Damage to the files of the database fails the store.
 func (o *Offloader) Save(ctx context.Context, blocks uint64) error {
 	if err := o.recognizeBucket(ctx); err != nil {
 		return err
 	}
-	if err := o.save(ctx, blocks); !errors.Is(err, errMended) {
-		return err
+	err := o.save(ctx, blocks)
+	if errors.Is(err, errMended) || errors.Is(err, errSpoiltDatabase) {
+		err = o.save(ctx, blocks)
 	}
-	return o.save(ctx, blocks)
+	if errors.Is(err, errSpoiltDatabase) {
+		return o.store.Fail(err)
+	}
+	return err
 }
 
 func (o *Offloader) save(ctx context.Context, blocks uint64) (err error) {
@@ -129,12 +134,16 @@ func (o *Offloader) save(ctx context.Context, blocks uint64) (err error) {
 			_ = saved.rows.Close() // It cannot fail.
 		}
 	}()
+	_, synced, _, err := o.volumes.Bounds(batches, math.MaxUint64)
+	if err != nil {
+		return nameSpoilt(err)
+	}
 	// Fetched history is written first, and counts from the writer's next commit.
 	if !o.store.AwaitCommit(ctx) || o.store.Sync() != nil {
 		return cmp.Or(ctx.Err(), o.store.Err(), ErrClosed)
 	}
 	c := &catalog{Nonce: rand.Text(), Blocks: blocks, Saved: time.Now().UTC()}
-	if c.Files, err = o.saveFiles(ctx); err != nil {
+	if c.Files, err = o.saveFiles(ctx, synced); err != nil {
 		return err
 	}
 	c.Format = o.store.committedFormat() // Read after the capture, it is no older than that.
@@ -149,7 +158,7 @@ func (o *Offloader) save(ctx context.Context, blocks uint64) (err error) {
 	return nil
 }
 
-func (o *Offloader) saveFiles(ctx context.Context) ([]catalogEntry, error) {
+func (o *Offloader) saveFiles(ctx context.Context, synced uint64) ([]catalogEntry, error) {
 	present, err := o.remote.list(ctx, filesFolder)
 	if err != nil {
 		return nil, err
@@ -184,6 +193,8 @@ func (o *Offloader) saveFiles(ctx context.Context) ([]catalogEntry, error) {
 	}
 	if err = transfers.Wait(); err == nil && mended.Load() {
 		err = errMended
+	} else if err == nil {
+		err = all.checkDatabase(synced) // last, so that it also sees damage from during the upload
 	}
 	clear(o.readBack)
 	var entries []catalogEntry
@@ -201,8 +212,8 @@ func (o *Offloader) saveFile(ctx context.Context, file capturedFile) (target obj
 		holed := &holedVolume{volume: v, file: file.content}
 		file.content = holed
 		target, mended, err = o.successorOf(ctx, holed, filesFolder, file.size)
-	} else {
-		target, err = objectOf(ctx, filesFolder, file.reader())
+	} else if target, err = objectOf(ctx, filesFolder, file.reader()); err == nil {
+		err = file.checkTable()
 	}
 	if err == nil {
 		err = o.remote.ensure(ctx, target, file.reader())

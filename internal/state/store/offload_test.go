@@ -321,7 +321,7 @@ func TestADatabaseThatWasSavedDamagedGivesWayToTheOneBefore(t *testing.T) {
 		check(t, errors.Join(a.offload(), a.Close()))
 		a = a.on(a.dir) // which writes a table
 		synctest.Wait()
-		files, err := a.saveFiles(t.Context())
+		files, err := a.saveFiles(t.Context(), 0)
 		check(t, err)
 		for i := range files {
 			if filepath.Ext(files[i].Path) == ".sst" {

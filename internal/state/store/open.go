@@ -207,6 +207,10 @@ func openFolder(dir string, files vfs.FS, sizes sizes, readOnly bool, lock io.Cl
 	if err != nil {
 		return nil, errors.Join(nameFullDisk(err), lock.Close())
 	}
+	return folderOn(db, dir, files, sizes, readOnly, lock)
+}
+
+func folderOn(db *database, dir string, files vfs.FS, sizes sizes, readOnly bool, lock io.Closer) (*folder, error) {
 	rows, err := openMover(db, files, filepath.Join(dir, volumesName), sizes, readOnly)
 	if err != nil {
 		return nil, errors.Join(nameFullDisk(err), db.Close(), lock.Close())
