@@ -66,11 +66,16 @@ func ParseLogin(text string) (Login, error) {
 
 // CheckReader returns why a key may not read an account in a second, or zero.
 func CheckReader(state View, account, key Address, now Expiry) Denial {
+	return CheckLaterReader(state, now, account, key, now)
+}
+
+// CheckLaterReader is [CheckReader] for the state of an earlier second, as on a chain that has halted or ended. Keys go on expiring.
+func CheckLaterReader(state View, second Expiry, account, key Address, now Expiry) Denial {
 	r := Receipt{Purchase: Purchase{Payer: account}}
 	if key != account {
 		r.Signer = key
 	}
-	granted, found, stopped := keys{View: state, now: now}.signer(&r)
+	granted, found, stopped := keys{View: state, now: second}.signer(&r)
 	if !found {
 		return KeyUnknown
 	}

@@ -35,6 +35,23 @@ func TestASuccessorDoesNotCallItsParentsTransferPending(t *testing.T) {
 	})
 }
 
+func TestASuccessorThatHasEndedDoesNotCallItsParentsPaymentExpired(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := start(t, rpc.Limits{})
+		kept := f.Purchase(0, 1, 5)
+		f.node.Finalize(kept)
+		next := onCluster(t, f.Successor(f.node.Node)).connected()
+		next.node.Finalize()
+		must(t, next.node.Succeed(next.SuccessorAt(next.node.Head().Header)))
+		question := api.PaymentParams{ID: f.ID(kept), AfterEnd: true}
+		wantError(t, next.conn.Call(t.Context(), api.MethodPayment, question, nil), api.CodePruned, "")
+		var answer api.Payment
+		question.IgnoreParents = true
+		must(t, next.conn.Call(t.Context(), api.MethodPayment, question, &answer))
+		equal(t, answer.State, api.StateExpired)
+	})
+}
+
 func TestAnEndedNodeSaysSoToEveryoneWhoWouldGoOn(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		f, ctx := start(t, rpc.Limits{}), t.Context()

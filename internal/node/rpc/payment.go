@@ -151,7 +151,7 @@ func (c *call) lookUp(q *question, proof bool) (found finding, _ *api.Error) {
 		answer, err = kept.Payment(q.id, proof)
 	}
 	if q.ignoreParents && errors.Is(err, replica.ErrOfParent) {
-		answer, err = api.Payment{ID: q.id, State: api.StateExpired, Scope: api.ScopePurchase, AsOf: c.asOfHead()}, nil
+		err = nil
 	}
 	switch {
 	case err != nil:

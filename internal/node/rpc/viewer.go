@@ -115,10 +115,10 @@ func (s *sight) tokenCovers(account chain.Address) bool {
 
 // checkLogins tries first the login that passed last time, so that those which fail are not tried for each record or event.
 func (s *sight) checkLogins(account chain.Address) (refusal *api.Error) {
-	logins := s.logins[account]
+	logins, now := s.logins[account], s.server.slot().Second()
 	for i, login := range logins {
-		switch denial := s.server.Replica.CheckReader(account, login.key); {
-		case s.server.slot().Second() >= login.expiry:
+		switch denial := s.server.Replica.CheckReader(account, login.key, now); {
+		case now >= login.expiry:
 			refusal = api.Errorf(api.CodeUnauthorized, "%v", access.ErrLoginExpired)
 		case denial == 0:
 			logins[0], logins[i] = login, logins[0]

@@ -253,3 +253,30 @@ func TestARefusedTransferStatesTheBalanceOnlyToItsReaders(t *testing.T) {
 		}
 	})
 }
+
+// readsAMinuteAfterTheEnd reports whether a key that has read an ended chain still does.
+func readsAMinuteAfterTheEnd(t *testing.T, expires chain.Expiry) bool {
+	p := startPrivate(t, true)
+	p.Run()
+	owner, added := p.AccountKeys[baker], p.AccountKeys[rival]
+	_, err := p.client("").AuthorizeKey(t.Context(), owner, added.Account(), chain.Grant{Rights: chain.MayRefund, Budget: chain.Unit, Expires: expires}, chain.Final)
+	must(t, err)
+	p.Nodes[0].SetHealth(true, true)
+	p.BetweenSteps(func() { must(t, p.Nodes[0].Succeed(p.SuccessorAt(p.Nodes[0].Head().Header))) })
+	history := api.SubscribeParams{Accounts: []chain.Address{owner.Account()}, AfterEnd: true}
+	history.Logins = []string{p.login(client.OnBehalfOf(owner.Account(), added), 0, time.Hour)}
+	must(t, p.conn.Call(t.Context(), api.MethodSubscribe, history, nil))
+	time.Sleep(time.Minute)
+	return p.conn.Call(t.Context(), api.MethodSubscribe, history, nil) == nil
+}
+
+func TestAKeyStopsReadingAnEndedChainAtItsExpiry(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		equal(t, readsAMinuteAfterTheEnd(t, chain.SlotAt(time.Now().Add(10*time.Second)).Second()), false)
+	})
+}
+
+// The node has no way to learn whether a successor has revoked the key, and yet answers.
+func TestKnownIssueAnEndedNodeTrustsAKeyForEver(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) { knownissue.Expect(t, "the key still reads", readsAMinuteAfterTheEnd(t, 0)) })
+}

@@ -17,12 +17,12 @@ func (r *Reader) Authority(p *chain.Payment) chain.Denial {
 	return chain.CheckAuthority(state, new(p.Unexecuted()), tip.Header.Slot.Second(), r.Network().Protocol)
 }
 
-// CheckReader returns why a key may not read an account as the provisional chain stands, or zero.
-func (r *Reader) CheckReader(account, key chain.Address) chain.Denial {
+// CheckReader returns why a key may not read an account now, as the provisional chain stands, or zero.
+func (r *Reader) CheckReader(account, key chain.Address, now chain.Expiry) chain.Denial {
 	r.ledgerMu.RLock()
 	defer r.ledgerMu.RUnlock()
 	tip := r.published.Load().tip(chain.Provisional)
-	return chain.CheckReader(stateAfter{r.ledger, tip.layer}, account, key, tip.Header.Slot.Second())
+	return chain.CheckLaterReader(stateAfter{r.ledger, tip.layer}, tip.Header.Slot.Second(), account, key, now)
 }
 
 // stateAfter is the chain.View after one layer.

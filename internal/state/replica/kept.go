@@ -37,17 +37,17 @@ func (k *Kept) Has(receipt *api.Receipt) bool { return receipt != nil && receipt
 // Payment is as in Reader. A purchase without a receipt up to the base has expired, whatever its expiry: nothing more executes.
 func (k *Kept) Payment(id chain.ID, proof bool) (api.Payment, error) {
 	answer, err := k.replica.Payments.Payment(id, 0, proof)
-	if err != nil {
+	if err != nil && !errors.Is(err, ErrOfParent) {
 		return answer, err
 	}
 	if !k.Has(answer.Receipt) {
-		answer = api.Payment{ID: id, State: api.StateExpired}
+		answer, err = api.Payment{ID: id, State: api.StateExpired}, k.replica.Payments.checkNotOfParent(id)
 	}
 	if answer.Receipt == nil || answer.Receipt.Outcome == chain.Declined {
 		answer.Scope = api.ScopePurchase
 	}
 	answer.AsOf.Position = k.base.Position()
-	return answer, nil
+	return answer, err
 }
 
 // Next is as in Reader, and ends with the lock of the base.

@@ -44,10 +44,8 @@ func (ps *Payments) PaymentSince(shown Cursor, id chain.ID, lastSlot chain.Slot,
 		if answer.State == api.StateFinal && receipt.Outcome == chain.Declined {
 			answer.Scope = api.ScopePurchase
 		}
-	case finalSlot >= id.Expiry().LastSlot() && ps.mayBeOfParent(id):
-		return api.Payment{}, fmt.Errorf("%w. Ask a node of that chain, %v", ErrOfParent, ps.genesis.Network.Parent.Chain)
 	case finalSlot >= id.Expiry().LastSlot():
-		answer.State, answer.Scope = api.StateExpired, api.ScopePurchase
+		answer.State, answer.Scope, err = api.StateExpired, api.ScopePurchase, ps.checkNotOfParent(id)
 	case lastSlot != 0 && finalSlot >= lastSlot:
 		answer.State = api.StateDropped
 	default:
@@ -60,16 +58,17 @@ func (ps *Payments) PaymentSince(shown Cursor, id chain.ID, lastSlot chain.Slot,
 }
 
 // ErrOfParent is the ErrPruned for a purchase that has expired without executing in this chain, but may have in one that it goes on from.
+// It comes with the answer that holds for this chain alone.
 var ErrOfParent = fmt.Errorf("the purchase may be one of an ended chain, whose history is %w", ErrPruned)
 
-// mayBeOfParent reports whether this chain has taken over a ledger in which the purchase could have been paid. An id does not show its chain.
-func (ps *Payments) mayBeOfParent(id chain.ID) bool {
+// checkNotOfParent fails if this chain has taken over a ledger in which the purchase could have been paid. An id does not show its chain.
+func (ps *Payments) checkNotOfParent(id chain.ID) error {
 	for parent := ps.genesis.Network.Parent; parent != nil; parent = parent.Genesis.Parent {
 		if id.Expiry().FirstSlot() <= parent.Base.Slot {
-			return true
+			return fmt.Errorf("%w. Ask a node of that chain, %v", ErrOfParent, ps.genesis.Network.Parent.Chain)
 		}
 	}
-	return false
+	return nil
 }
 
 // CheckParents fails with ErrPruned if an id that has no receipt here is that of a transfer which an ended chain may have executed. It would be pending for ever.
