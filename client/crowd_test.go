@@ -13,6 +13,7 @@ import (
 	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/internal/lab/memnet"
+	"kestrel/internal/node/rpc"
 )
 
 // payAll makes so many purchases at once, and returns their errors.
@@ -73,6 +74,18 @@ func TestAConnectionThatKeepsAnsweringACrowdIsNotTakenForSilent(t *testing.T) {
 		f.Run()
 		if must(t, f.payAll(700)); dials.Load() != 1 {
 			t.Errorf("the client connected %d times", dials.Load())
+		}
+	})
+}
+
+func TestACrowdIsPaidWithinTheRateOfOneAddress(t *testing.T) {
+	if raceDetector {
+		t.Skip("it allows too few goroutines")
+	}
+	memnet.Test(t, func(t *testing.T) {
+		f := startForgetful(t, 1000, rpc.Limits{SourceRate: 5000})
+		if failed, ok := f.payAll(10_000).(interface{ Unwrap() []error }); ok {
+			t.Errorf("%d failed, such as with: %v", len(failed.Unwrap()), failed.Unwrap()[0])
 		}
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
@@ -85,7 +86,7 @@ func (c *Client) PayOut(ctx context.Context, key Signer, payout Payout) ([]RowRe
 	}
 	run.provesRows = c.nodes.limited.Load()
 	err := run.payAll(ctx)
-	if run.isOvertaken() && run.paidByRival(ctx) {
+	if err != nil && run.hasRival(ctx) && run.paidByRival(ctx) {
 		err = nil
 	}
 	err = cmp.Or(err, run.prove(ctx))
@@ -131,10 +132,17 @@ func (r *payoutRun) payAll(ctx context.Context) error {
 	perSecond := cmp.Or(r.Rate, DefaultPayoutRate)
 	pace := rate.NewLimiter(rate.Limit(perSecond), 1+perSecond/50)
 	rows, sending := errgroup.WithContext(ctx)
-	rows.SetLimit(mostRowsOpen)
+	open := newRowWindow(mayPrompt(r.key))
 	for i := range r.Rows {
-		if r.results[i].State == RowUnpaid && sending.Err() == nil && wait.For(sending, pace.Reserve().Delay()) {
-			rows.Go(func() error { return r.payRow(ctx, i) })
+		if r.results[i].State == RowUnpaid && open.enter(sending) && wait.For(sending, pace.Reserve().Delay()) {
+			rows.Go(func() error {
+				began := time.Now()
+				err := r.payRow(ctx, i)
+				if err == nil {
+					open.leave(time.Since(began))
+				}
+				return err
+			})
 		}
 	}
 	return cmp.Or(rows.Wait(), ctx.Err())

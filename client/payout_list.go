@@ -27,8 +27,12 @@ func (r *payoutRun) nameList(ctx context.Context) (err error) {
 	return nil
 }
 
-func (r *payoutRun) isOvertaken() bool {
-	return slices.ContainsFunc(r.results, func(result RowResult) bool { return result.Reason == chain.PayoutChanged })
+// hasRival reports whether another run has paid rows since this one began. That may be why it failed, such as for its key's budget.
+func (r *payoutRun) hasRival(ctx context.Context) bool {
+	before, _ := r.paid()
+	_ = r.recall(ctx, 0, len(r.Rows), r.lockedRecords) // The final proof notices what this misses.
+	paid, _ := r.paid()
+	return paid > before || slices.ContainsFunc(r.results, func(result RowResult) bool { return result.Reason == chain.PayoutChanged })
 }
 
 // paidByRival waits for the run that has overtaken this one, and reports whether all the rows are then known to be paid.

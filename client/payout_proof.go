@@ -37,6 +37,11 @@ func (r *payoutRun) prove(ctx context.Context) error {
 	if err == nil && (int(state.Rows) != rows || state.Total != total) {
 		err = fmt.Errorf("the chain has %d paid rows for %v, but this run knows of %d for %v", state.Rows, state.Total, rows, total)
 	}
+	for i := range r.results {
+		if int(state.Rows) > rows && r.results[i].State == RowUnpaid { // Another run may have paid it.
+			r.results[i].State = RowUndecided
+		}
+	}
 	// All paid rows belong to the state's list. If that is this run's, and its other rows are declined, their number tells which they are.
 	inDoubt := func(result RowResult) bool { return !result.State.IsPaid() && result.State != RowDeclined }
 	if err == nil && proven && state.List == r.planned.List && !slices.ContainsFunc(r.results, inDoubt) {

@@ -13,7 +13,15 @@ import { OPTIONS, type Options, checkMembers } from "./options.js";
 import { isPruned } from "./parent.js";
 import { Fields, positive, sumOf } from "./parts.js";
 import { type MeansCalls, checkWholeUnits, lackOfAuthority, lackOfFunds, meansOf } from "./payout-means.js";
-import { PURCHASE_LIFETIME_MS, SLOT_MS, checkPayee, encodeReference, purchaseId, randomSalt } from "./purchase.js";
+import {
+  PURCHASE_LIFETIME_MS,
+  SLOT_MS,
+  checkPayee,
+  encodeReference,
+  mayPrompt,
+  purchaseId,
+  randomSalt,
+} from "./purchase.js";
 import { recordKey } from "./records.js";
 import { detailsOf } from "./sale.js";
 import { type Signer, accountOf } from "./signer.js";
@@ -73,6 +81,8 @@ const [PAYOUT_TABLE, ROW_TABLE] = [5, 6];
 const PAYOUTS_SINCE = 3;
 /** How many rows may be on their way at once, and how often one may expire before the run stops. */
 const [MOST_OPEN, ATTEMPTS] = [512, 3];
+/** Beyond this time a row narrows the window. That can double before it shows, which must still fit a purchase's lifetime. */
+const SLOW_ROW_MS = 3000;
 /** How many rows' proofs may be asked for at once. */
 const MOST_PROOFS_OPEN = 16;
 /** How many rows of other runs are worth a proof each. An old one costs 50 calls of a node's rate. */
@@ -220,7 +230,7 @@ export class PayoutRun {
     try {
       await this.#payAll(join(list, u32(this.rows.filter((row) => row.proven).length)))
         .catch(async (failure) => {
-          if (!this.rows.some(isOvertaken) || !(await this.#paidByRival())) throw failure;
+          if (!(await this.#hasRival()) || !(await this.#paidByRival())) throw failure;
         })
         .catch(async (failure) => {
           await this.#prove(toHex(list)).catch(() => {}); // It marks the rows that it cannot prove.
@@ -348,16 +358,25 @@ export class PayoutRun {
       const left = time - performance.now();
       if (failures.length === 0 && left > 0) await sleep(left, this.options.signal);
     };
-    const work = async () => {
+    // A row ages while it waits for its signature. So a signer that may be slow begins with one worker, and gets more while rows are quick.
+    const [least, workers] = [mayPrompt(this.key) ? 1 : MOST_OPEN, new Set<Promise<unknown>>()];
+    let size = 0;
+    const widen = () => (size++, workers.add(work().catch((failure) => failures.push(failure))));
+    const work = async (): Promise<void> => {
       for (const row of queue) {
         const own = (due = Math.max(due + 1000 / this.#rate, performance.now()));
         await (turn = turn.then(() => waitUntil(own)));
         this.options.signal?.throwIfAborted();
         if (failures.length > 0) return;
+        const began = performance.now();
         await this.#payRow(row, plan, ATTEMPTS);
+        const slow = performance.now() - began > SLOW_ROW_MS;
+        if (slow && size > least) return void size--;
+        if (!slow && size < MOST_OPEN) widen();
       }
     };
-    await Promise.all(Array.from({ length: MOST_OPEN }, () => work().catch((failure) => failures.push(failure))));
+    while (size < least) widen();
+    for (const worker of workers) await worker; // That includes those that are added meanwhile.
     if (failures.length > 0) throw failures[0];
   }
 
@@ -393,6 +412,13 @@ export class PayoutRun {
       this.#note(row, { state: "undecided", id });
       throw failure;
     }
+  }
+
+  /** Whether another run has paid rows since this one began. That may be why it failed, such as for its key's budget. */
+  async #hasRival(): Promise<boolean> {
+    const open = this.#unpaid();
+    await this.#recall(open, this.#lockedRows).catch(() => {}); // The final proof notices what this misses.
+    return open.some(isPaid) || this.rows.some(isOvertaken);
   }
 
   /**
@@ -442,6 +468,7 @@ export class PayoutRun {
       total = 0n,
       list,
     } = stateIn(proven ?? (await this.client.records([this.stateKey], options))) ?? {};
+    if (rows > paid.length) for (const row of this.#unpaid()) row.result = { state: "undecided" }; // Another run may have paid it.
     if (rows !== paid.length || total !== sumOf(paid)) {
       throw new ProofError(`the chain has ${rows} paid rows for ${formatAmount(total)}, but this run knows of others`);
     }

@@ -34,7 +34,13 @@ async function payOut(script: object, options: sdk.PayoutOptions = {}, rows = 1,
     pay: async () => {},
     ...script,
   };
-  return new PayoutRun(calls, calls, key, { id, rows: Array(rows).fill({ payee, amount: 5n }) }, options).run();
+  return new PayoutRun(
+    calls,
+    calls,
+    calls.device ?? key,
+    { id, rows: Array(rows).fill({ payee, amount: 5n }) },
+    options,
+  ).run();
 }
 
 const isUndecided = ({ results }: sdk.PayoutError) => results?.[0]?.state === "undecided";
@@ -152,4 +158,24 @@ test("many earlier rows cost a proof each only if two nodes do not confirm them"
     await payOut({ ...begun, agreedRows, prove: async () => proofs++ }, { dryRun: true }, 300);
     assert.equal(proofs, want);
   }
+});
+
+test("rows that a rival paid with the whole budget are not called unpaid", async () => {
+  const pay = () => refuse("over_budget")().catch((cause) => Promise.reject(new sdk.DeniedError("0x", cause)));
+  const [result] = await payOut({ pay, rows: anyRows, provenRecord: async () => paidInFull });
+  assert.equal(result!.state, "already_paid");
+});
+
+test("a payout keeps pace with a slow signer", async (t) => {
+  const clock = new Virtual(t);
+  let [busyUntil, longest] = [0, 0];
+  const pay = () => {
+    busyUntil = Math.max(busyUntil, clock.now) + 50;
+    longest = Math.max(longest, busyUntil - clock.now);
+    return new Promise((paid) => setTimeout(paid, busyUntil - clock.now));
+  };
+  const device = { publicKey: key.publicKey, sign: (digest: Uint8Array) => key.sign(digest) };
+  const provenRecord = async () => ({ records: [{ value: toHex(join(u32(2e9), u32(600), u64(3000), u64(0))) }] });
+  await clock.until(payOut({ pay, device, provenRecord }, {}, 600));
+  assert.ok(longest > 1000 && longest < 8000, `a row took ${longest} ms`);
 });
