@@ -11,4 +11,4 @@ Having wallets ask first was rejected. A node names only the first payer, so a s
 
 **Cost.** Once in the life of such a chain, unpaid requests are declined too: those that are open at the switch and, with the usual lifetime, those of the next ten seconds. Paying a request compares two more numbers. A chain in version 1 or 2 cannot stop at 3 for the sake of programs of 0.2.0.
 
-**Test.** `TestNoChainIsSwitchedToVersion3`, `TestARequestIsNotPaidOnBothSidesOfTheSwitch` and `TestARequestIsTooOldExactlyIfItCouldHaveBeenPaidWithoutARecord`.
+**Test.** `TestAChainOfThePreviousReleaseIsNotSwitchedToVersion3`, `TestARequestIsNotPaidOnBothSidesOfTheSwitch` and `TestARequestIsTooOldExactlyIfItCouldHaveBeenPaidWithoutARecord`.

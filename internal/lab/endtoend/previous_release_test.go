@@ -65,7 +65,8 @@ func TestTheSwitchGivesThePreviousReleasesWalletsNoFalseVerdict(t *testing.T) {
 	n.draft(program, "act", "draft", "validators", "--protocol", "4", "--out", "change.act", "--node", n.urls(founders...))
 	results := n.payAcross(func() { n.await("", program, n.submission()...) })
 
-	n.sell(program, "v0") // Whatever a lane had accepted before this is final too.
+	// Whatever a lane had accepted before this is final too.
+	n.mustRun(program, "pay", "--key", "keys/account-0.key", "--to", upgradeShop.String(), "--amount", "3", "--wait", "final", "--node", n.urls("v0"))
 	statement := n.mustRun(program, "statement", upgradeShop.String(), "--node", n.urls("v0"))
 	counts := map[string]int{}
 	for reference, r := range results {
@@ -78,7 +79,7 @@ func TestTheSwitchGivesThePreviousReleasesWalletsNoFalseVerdict(t *testing.T) {
 	t.Log(counts)
 }
 
-func TestNoChainIsSwitchedToVersion3(t *testing.T) {
+func TestAChainOfThePreviousReleaseIsNotSwitchedToVersion3(t *testing.T) {
 	n := startReleasedNetwork(t)
 	for _, name := range founders {
 		n.restart(name, program, syscall.SIGTERM, history.DoKill)
