@@ -133,3 +133,15 @@ func TestANodeStandsByAHashThroughALongHalt(t *testing.T) {
 		calls.Wait()
 	})
 }
+
+func TestASynchronousSendInAHaltGivesItsHashBeforeViemGivesUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, began := newFixture(), time.Now()
+		transfer := f.network.Transfer(0, 0, 1, 1).Transfer
+		f.refuseWhileStale(api.Refusef(api.CodeCutOff, "no majority"))
+		expect(t, f.ask("eth_sendRawTransactionSync", transfer.Raw), `"data":"`+transfer.Hash.String())
+		if took := time.Since(began); took >= 10*time.Second {
+			t.Errorf("it took %v", took)
+		}
+	})
+}

@@ -19,8 +19,8 @@ import (
 const (
 	// holdFor is how long a transfer waits for a lane, or for its payer's earlier ones while none of them executes.
 	holdFor = 2 * time.Second
-	// defaultSyncWait outlasts a short halt, and the send that follows it.
-	defaultSyncWait = shortHalt + 5*time.Second
+	// defaultSyncWait and holdFor end within the 10 s after which viem gives up, and so would not learn the hash.
+	defaultSyncWait = 7 * time.Second
 	// nonceCache is for how long ethers 6 uses an answer again.
 	nonceCache = 250 * time.Millisecond
 )
