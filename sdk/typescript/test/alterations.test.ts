@@ -199,6 +199,7 @@ test("no altered member of an answer is believed", { timeout: 1_200_000 }, async
         lies.set(name, lie);
         const got = await ask().catch((failure) => failure);
         if (!isDeepStrictEqual(got, want)) believed.push(`result${how}: ${got}`);
+        assert.ok(!lies.has(name), `the client never asked for the answer with result${how}`);
       }
       lies.clear();
       for (const [how, error] of inventedErrors({ seq: 1, stale: false })) {

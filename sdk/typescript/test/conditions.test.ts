@@ -149,7 +149,12 @@ test("every call works at every level", { timeout: 900_000 }, async (t) => {
       setMaxListeners(0, stop.signal);
       const make = async (call: Call, level: sdk.Level) => {
         const want = wanted(call, condition, level);
-        const result = call[3]().then((got) => (rank(got?.level ?? level) >= rank(level) ? "ok" : got.level), outcome);
+        const judge = (got: any) => {
+          if (call[2].includes("of the past") && !(got.repeat || got.seq <= dealt)) return "another payment";
+          const reached = (got?.receipt ?? got)?.level ?? level;
+          return rank(reached) >= rank(level) ? "ok" : reached;
+        };
+        const result = call[3]().then(judge, outcome);
         const got = await Promise.race([result, sleep(want === "waits" ? 4000 : 60_000, "waits", { ref: false })]);
         if (got !== want) wrong.push(`${call[0]} at ${level}: want ${want}, got ${got}`);
       };
