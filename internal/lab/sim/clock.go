@@ -55,13 +55,15 @@ func (c *chainClock) noteLock() {
 	}
 }
 
-// anchorOn adopts the time of the validators that count, if those who have one are a majority and agree.
+// anchorOn adopts the time of the validators that count, if those who have one agree, and are most of the committee.
 func (c *chainClock) anchorOn(counts func(*validator) bool) bool {
 	w := c.w
 	voters, earliest, latest := 0, time.Duration(1<<62), time.Duration(-1<<62)
 	for _, v := range w.validators {
 		if m := v.freshMarker(); m != nil && m.hasTime && counts(v) {
-			voters, earliest, latest = voters+1, min(earliest, m.chainOffset-dawn), max(latest, m.chainOffset-dawn)
+			if earliest, latest = min(earliest, m.chainOffset-dawn), max(latest, m.chainOffset-dawn); v.isMember() {
+				voters++
+			}
 		}
 	}
 	if voters >= w.majority() && latest-earliest < clockSlack/2 {

@@ -108,6 +108,9 @@ func (ws *wallets) submit(payment chain.Payment) {
 	if owner == nil || owner.disk.onSecondChain(owner.view.Term) || owner.locked.outside {
 		return
 	}
+	if slices.Contains(w.split.turncoats, owner.validator) { // Like a twin, it may use a mark again, and the record knows sub-blocks by those.
+		return
+	}
 	owner.submit(&payment, func(acceptance api.Acceptance, refusal *api.Error) {
 		switch {
 		case refusal == nil:
