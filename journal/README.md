@@ -148,6 +148,7 @@ Bugs have [a journal of their own](bugs/README.md).
 | [model-checking](model-checking.md) | Rejoining and the change of epoch in spin, and what had to be left out for it to finish. |
 | [simulating-forks](simulating-forks.md) | Drawn forks, faults during a half-sent restart, and what 15,000 more seeds found. |
 | [simulating-growth](simulating-growth.md) | Why neither checker saw founders outgrown or restarts come late, and what they find now. |
+| [simulating-rarer-faults](simulating-rarer-faults.md) | Six more weathers, what the judge had to learn for them, and what fresh seeds found. |
 | [simulated-load](simulated-load.md) | Overload, thin links and packet loss in the simulator, and where promises 8 and 9 still break. |
 | [one-simulated-run](one-simulated-run.md) | The benchmark's scenario files in the simulator, with load, limits, failures and clients together, and how near that comes to hosts. |
 | [simulator-beside-hosts](simulator-beside-hosts.md) | A script for separate hosts that needs no coordinator, and why the simulator was more hopeful than they in six events. |
