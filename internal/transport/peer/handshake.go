@@ -36,6 +36,8 @@ type connection struct {
 	stream io.ReadWriteCloser
 	socket net.Conn
 	secret [datagram.SecretSize]byte
+	// smallSegments says that we dialled it with those.
+	smallSegments bool
 }
 
 // An identity proves to other validators who this one is, and checks who they are. There is one for each epoch.
@@ -121,7 +123,7 @@ func (id *identity) dial(ctx context.Context, address string, to chain.Validator
 	if err != nil {
 		_ = conn.Close()
 	}
-	reached.purpose = c
+	reached.purpose, reached.smallSegments = c, transport.HasSmallSegments(ctx)
 	return reached, err
 }
 

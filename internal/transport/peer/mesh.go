@@ -33,6 +33,8 @@ const MaxMessage = 32 << 20
 const (
 	redialPause      = 80 * time.Millisecond
 	handshakeTimeout = 3 * time.Second
+	// A connection with small segments is tried with ordinary ones after firstWidening, and then ever less often, down to once in rarestWidening.
+	firstWidening, rarestWidening = time.Second, time.Minute
 	// usualRefusals outlasts the time in which only one of two validators knows of a new key.
 	usualRefusals = int(5 * time.Second / redialPause)
 	maxHandshakes = 4 * chain.MaxValidators
@@ -173,7 +175,7 @@ func (m *Mesh) keepDialling(ctx context.Context, r *remote, purpose purpose) {
 	for ctx.Err() == nil {
 		// Both purposes dial side by side, because a validator that returns needs history at once.
 		if id := m.identity.Load(); id.leases[r.index] != nil {
-			conn, err := id.dial(r.dialContext(ctx, triesSmall), m.Address(id.network, r.index), r.index, purpose)
+			conn, err := m.dial(r.dialContext(ctx, triesSmall), id, r.index, purpose)
 			// A path cannot show its fault before the first live link. But the peer may only be paused, so bulk waits for that verdict.
 			triesSmall = !triesSmall && purpose == live && errors.Is(err, errStalled)
 			if err == nil {
@@ -192,22 +194,40 @@ func (m *Mesh) keepDialling(ctx context.Context, r *remote, purpose purpose) {
 	}
 }
 
+func (m *Mesh) dial(ctx context.Context, id *identity, to chain.Validator, purpose purpose) (connection, error) {
+	return id.dial(ctx, m.Address(id.network, to), to, purpose)
+}
+
 // serve runs a connection. It returns when that ends, or else as soon as one with other keys should replace it.
+//
+// One that we dialled with small segments lasts only until ordinary ones get through: the path may be mended, or the peer may just have been paused.
 func (m *Mesh) serve(id *identity, conn connection) (lapsed bool) {
-	lease, ended := id.leases[conn.peer], make(chan struct{})
+	r, lease, ended := m.remotes[conn.peer], id.leases[conn.peer], make(chan struct{})
 	if lease == nil || !lease.valid() {
 		_ = conn.socket.Close()
 		return true
 	}
 	m.group.Go(func() {
 		defer close(ended)
-		m.remotes[conn.peer].serve(lease.ctx, conn, &m.group)
+		r.serve(lease.ctx, conn, &m.group)
 	})
-	select {
-	case <-ended:
-		return false
-	case <-lease.lapsed:
-		return true
+	for pause := firstWidening; ; pause = min(2*pause, rarestWidening) {
+		var widen <-chan time.Time
+		if conn.smallSegments {
+			widen = time.After(pause)
+		}
+		select {
+		case <-ended:
+			return false
+		case <-lease.lapsed:
+			return true
+		case <-widen:
+		}
+		if !r.losesLarge.Load() {
+			if wider, err := m.dial(lease.ctx, id, conn.peer, conn.purpose); err == nil {
+				return m.serve(id, wider)
+			}
+		}
 	}
 }
 

@@ -149,7 +149,7 @@ func (r *remote) serveLive(ctx context.Context, conn connection, current *link.L
 
 	// A link that fell silent, or that the peer has given up or replaced, says nothing about its datagrams.
 	stalled := errors.Is(err, link.ErrSilent) || errors.Is(err, net.ErrClosed)
-	if stalled && r.path.Status().State != datagram.Unproven {
+	if stalled && (r.path.Status().State != datagram.Unproven || r.live.turns.Load() != turn) {
 		r.path.Unlink()
 		group.Go(func() { r.carryOnUnlinked(ctx, conn, turn) })
 		return
@@ -189,6 +189,7 @@ func (r *remote) carryOnUnlinked(ctx context.Context, conn connection, turn uint
 	if r.live.turns.Load() == turn { // the lease has ended
 		r.path.End()
 	}
+	wait.For(ctx, limits.Silence) // The peer may not have finished the next one's handshake yet.
 }
 
 // counted adds a stream's bytes to a remote's totals.
