@@ -27,21 +27,27 @@ func checkNewName(name string, isUsed func(name string) bool) error {
 	return nil
 }
 
-// widestColumn is the most bytes that a database may have padded a name to.
-const widestColumn = 64
+// widestColumn is the most bytes that a database may have padded a name to, and longestRun the most of any other padding.
+const widestColumn, longestRun = 64, 8
 
 // formsOf returns a clean name, and what files, databases and other systems make of it. Version 0.2.0 took
 // all of these. The ledger keeps only their hashes, so they cannot be cleaned and compared.
 func formsOf(name string) (forms []string) {
-	for _, body := range slices.Compact([]string{name, norm.NFD.String(name)}) {
-		for _, before := range []string{"", " ", "\t", "\n", "\ufeff"} {
-			for _, after := range []string{"", " ", "\t", "\r", "\n", "\r\n", "\u00a0", "\x00"} {
-				forms = append(forms, before+body+after)
-			}
+	befores, afters := []string{"", " ", "\t", "\n", "\ufeff"}, []string{"", " ", "\t", "\r", "\n", "\r\n", "\u00a0", "\x00"}
+	for _, after := range afters {
+		for _, before := range befores {
+			forms = append(forms, before+name+after, before+norm.NFD.String(name)+after)
+		}
+		for _, more := range afters {
+			forms = append(forms, name+after+more, after+more+name)
+		}
+		for count := 3; count <= longestRun; count++ {
+			forms = append(forms, name+strings.Repeat(after, count), strings.Repeat(after, count)+name)
 		}
 	}
-	for padded := name + "  "; len(padded) <= widestColumn; padded += " " {
-		forms = append(forms, padded)
+	for count := 1; len(name)+count <= widestColumn; count++ {
+		forms = append(forms, name+strings.Repeat(" ", count), name+strings.Repeat("\x00", count), strings.Repeat(" ", count)+name)
 	}
-	return forms
+	slices.Sort(forms)
+	return append([]string{name}, slices.DeleteFunc(slices.Compact(forms), func(form string) bool { return form == name })...)
 }

@@ -329,10 +329,20 @@ func TestAPayoutThatBeganUnderADoubtfulIDIsFinishedOnlyUnderThat(t *testing.T) {
 	}
 }
 
+func TestAPayoutThatBeganUnderAPaddedIDIsNotPaidAgain(t *testing.T) {
+	for _, form := range []string{"%s\t\t", "%s \r\n", "    %s", "%s\x00\x00\x00"} {
+		memnet.Run(t, form, func(t *testing.T) {
+			f, payout := startForgetful(t, 1000, rpc.Limits{}), payroll()
+			f.beginAs(fmt.Sprintf(form, payout.ID))
+			equal(t, errors.Is(errorOf(f.payOut(payout)), client.ErrDoubtfulName), true)
+		})
+	}
+}
+
 func TestKnownIssueAPayoutIDInARareFormIsNotFound(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		f, payout := startForgetful(t, 1000, rpc.Limits{}), payroll()
-		f.beginAs(payout.ID + "\t\t")
+		f.beginAs("\t " + payout.ID + " \t")
 		_, err := f.payOut(payout)
 		knownissue.Expect(t, "the first row is paid again", err == nil && f.has(chain.Address{1}) == 41)
 	})

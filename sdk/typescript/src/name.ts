@@ -14,8 +14,8 @@ export function checkNewName(name: string, isUsed: (name: string) => boolean): v
   );
 }
 
-/** The most bytes that a database may have padded a name to. */
-const WIDEST_COLUMN = 64;
+/** The most bytes that a database may have padded a name to, and the most of any other padding. */
+const [WIDEST_COLUMN, LONGEST_RUN] = [64, 8];
 
 /**
  * Returns what files, databases and other systems make of a clean name. Version 0.2.0 took all of these.
@@ -23,9 +23,15 @@ const WIDEST_COLUMN = 64;
  */
 export function otherForms(name: string): string[] {
   const forms = new Set<string>();
-  for (const body of [name, name.normalize("NFD")])
+  const afters = ["", " ", "\t", "\r", "\n", "\r\n", "\u00a0", "\0"];
+  for (const after of afters) {
     for (const before of ["", " ", "\t", "\n", "\ufeff"])
-      for (const after of ["", " ", "\t", "\r", "\n", "\r\n", "\u00a0", "\0"]) forms.add(before + body + after);
-  for (let padded = `${name} `; padded.length <= WIDEST_COLUMN; padded += " ") forms.add(padded);
+      forms.add(before + name + after).add(before + name.normalize("NFD") + after);
+    for (const more of afters) forms.add(name + after + more).add(after + more + name);
+    for (let count = 3; count <= LONGEST_RUN; count++)
+      forms.add(name + after.repeat(count)).add(after.repeat(count) + name);
+  }
+  for (let width = name.length + 1; width <= WIDEST_COLUMN; width++)
+    forms.add(name.padEnd(width)).add(name.padEnd(width, "\0")).add(name.padStart(width));
   return [...forms].slice(1);
 }

@@ -346,7 +346,7 @@ export class RequestPayment {
   /** Sends nothing, and tells what the successor has kept. */
   async #inEndedChain(): Promise<RequestReceipt> {
     const { request, options } = this;
-    const first = purchaseOf(request, this.#payer, { extra: this.#extra });
+    const first = purchaseOf(request, this.#payer, { extra: this.#extra, expiry: request.expiry });
     if (!isPlain(request)) return this.#verdict(first);
     try {
       const receipt = await this.client.pay(this.key, first, { level: this.#level, signal: options.signal });

@@ -141,6 +141,8 @@ export function purchaseOf(request: PaymentRequest, payer: Hex, attempt: Attempt
   const { extra = 0n, retry = 0 } = attempt;
   if (extra !== 0n && !open) throw new MalformedError("the request fixes the amount, and takes no tip");
   const reusable = isReusable(request);
+  // With the link's own expiry, it would be charged only in the link's last minute.
+  if (since && !attempt.expiry) throw new MalformedError("an attempt at a link needs an expiry of its own");
   const expiry = ((since || reusable) && attempt.expiry) || request.expiry;
   const salt = (reusable && attempt.salt) || request.salt;
   const plain: Purchase = {

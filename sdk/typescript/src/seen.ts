@@ -27,6 +27,7 @@ export class Seen {
   }
 
   note(level: Level, seq: number, proven = false): void {
+    if (!Number.isSafeInteger(seq)) return; // It may come from a receipt without a proof.
     this.#raise(this.#all, level, seq);
     if (proven) this.#raise(this.#proven, level, seq);
   }

@@ -4,6 +4,7 @@ import { join, toHex, u32, u64 } from "../src/bytes.js";
 import { agreedRecords } from "../src/confirmed.js";
 import * as sdk from "../src/index.js";
 import { PayoutRun } from "../src/payout.js";
+import { Seen } from "../src/seen.js";
 import { network, payer as key } from "./vectors.js";
 import { Virtual } from "./virtual.js";
 
@@ -52,7 +53,7 @@ test("a payout does not believe a node that gives no proof at all", async () => 
 });
 
 test("a payout that began under another form of its id is not paid again", async () => {
-  for (const id of ["märz\r", "ma\u0308rz", "\ufeffma\u0308rz\r\n", " märz ", "märz        "]) {
+  for (const id of ["märz\r", "ma\u0308rz", "\ufeffma\u0308rz\r\n", " märz ", "märz        ", "märz\t\t", "    märz"]) {
     const { stateKey } = new PayoutRun({} as any, {} as any, key, { id, rows: [{ payee, amount: 5n }] }, {});
     const records = async (keys: string[]) => (keys.includes(stateKey) ? { records: [{ key: stateKey }] } : unbegun);
     await assert.rejects(payOut({ records }, { dryRun: true }, 1, "märz"), /has been used as/);
@@ -178,4 +179,10 @@ test("a payout keeps pace with a slow signer", async (t) => {
   const provenRecord = async () => ({ records: [{ value: toHex(join(u32(2e9), u32(600), u64(3000), u64(0))) }] });
   await clock.until(payOut({ pay, device, provenRecord }, {}, 600));
   assert.ok(longest > 1000 && longest < 8000, `a row took ${longest} ms`);
+});
+
+test("a row's receipt without a seq does not spoil later reads", () => {
+  const seen = new Seen(network);
+  for (const seq of [undefined, "x", 5]) seen.noteReceipt({ level: "locked", seq } as any);
+  assert.equal(seen.latest("locked"), 5);
 });

@@ -235,3 +235,8 @@ test("an offline purchase is handed over unmarked, since every gate knows detail
   const signed = await sdk.signOffline(payer, purchaseOf(request, payer.address, { retry: 1 }), [0]);
   assert.equal(JSON.parse(JSON.stringify(signed)).purchase.salt, request.salt);
 });
+
+test("an attempt at a link does not take the link's expiry", () => {
+  const link = vectors.requests.marked.map(({ request }: any) => request).find(({ since }: any) => since);
+  assert.throws(() => sdk.purchaseOf(link, link.payee), /expiry of its own/);
+});
