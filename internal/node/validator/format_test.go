@@ -19,6 +19,7 @@ import (
 	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/protocol/chaintime"
+	"kestrel/internal/state/replica"
 	"kestrel/internal/state/store"
 )
 
@@ -71,7 +72,7 @@ func startOnStoredFolder(t *testing.T, stored string, latest bool) {
 }
 
 func TestAFolderGetsThePresentFormatWhenItsChainSwitches(t *testing.T) {
-	for version, format := range map[chain.Protocol]byte{2: 9, 3: 10, chain.LatestProtocol: store.Format()} {
+	for version, format := range map[chain.Protocol]byte{2: 9, chain.LatestProtocol: store.Format()} {
 		t.Run(fmt.Sprint(version), func(t *testing.T) {
 			memnet.Test(t, func(t *testing.T) {
 				n := newNetwork(t, 1)
@@ -85,6 +86,19 @@ func TestAFolderGetsThePresentFormatWhenItsChainSwitches(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+// Only a lane of 0.2.0 takes such a switch, but every node must follow it.
+func TestAFolderGetsFormat10WhenItsChainSwitchesToVersion3(t *testing.T) {
+	network, dir := chaintest.NewNetwork(3, 2, 1000), t.TempDir()
+	node := network.NewNodeIn(dir, replica.Options{})
+	node.FinalizeActs(network.Act(0, &chain.SetValidators{NewEpoch: chain.NewEpoch{Epoch: 1, Protocol: 3}}))
+	node.Finalize(network.Purchase(0, 1, 5))
+	closed := node.Store.Close()
+	s := must(store.OpenReadOnly(dir, network.Genesis.Network.ID))
+	if err := errors.Join(closed, s.Close()); err != nil || s.WasBefore(10) || !s.WasBefore(11) {
+		t.Errorf("the folder has the wrong format (%v)", err)
 	}
 }
 
