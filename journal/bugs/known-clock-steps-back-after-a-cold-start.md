@@ -9,8 +9,10 @@ In the other seeds, a founder with a wrong clock had begun a second chain. It wa
 
 **Cause.** A running clock follows the median of the running clocks that it hears, and takes the earlier of two. It cannot tell that one of them never led to a lock.
 
-**Not fixed, and no fix was tried.** A clock never goes behind the floor that its blocks set, so no expired purchase becomes valid again.
+**Fix.** A validator on an empty disk takes no time from its marker.
+
+**Still open** after a failed cold start, for which no fix was built. If the later of two clocks won, one wrong clock could set the time ahead for good. A clock never goes behind the floor that its blocks set, so no expired purchase becomes valid again.
 
 **Cost.** None.
 
-**Test.** `TestKnownIssueAClockStepsBackToThatOfAFailedColdStart` is expected to fail.
+**Test.** `TestAnEmptiedValidatorBringsNoTimeFromItsMarker`. `TestKnownIssueAClockStepsBackToThatOfAFailedColdStart` is expected to fail.

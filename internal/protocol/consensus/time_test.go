@@ -261,3 +261,16 @@ func TestSurvivorsGiveUpATimeThatNoMajorityWouldBelieve(t *testing.T) {
 		}
 	}
 }
+
+// The marker may be that of a false chain, whose folder the operator has set aside.
+func TestAnEmptiedValidatorBringsNoTimeFromItsMarker(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	voter, marker := c.nodes[0], c.nodes[2].asPredecessor()
+	c.nodes[1].dead, c.nodes[2].dead = true, true
+	c.run(5 * time.Second)
+	before := voter.ChainTime()
+	c.startAfter(marker, 2, new(store.Memory))
+	c.run(time.Second)
+	c.expect(voter.ChainTime().After(before), "chain time has gone back by %v", before.Sub(voter.ChainTime()))
+}
