@@ -9,6 +9,6 @@
 **Fix.** A save opens the captured files as a start would, requires every synced batch, and checks each block of a table that it uploads. If two captures in a row fail, the archive exits, and refills from the save before.
 A folder that was set aside is read without its manifest if need be: its logs are replayed into memory, past any damage, and its tables are searched one by one. That also covers validators, and archives without a bucket.
 
-**Cost.** Each save replays the logs in memory, and reads its new tables once more. A flipped bit in a log loses the rows in the rest of that 32 KB block, if no other copy has them. Nothing is on a payment's path.
+**Cost.** Each save replays the logs in memory, and reads its new tables once more. A flipped bit in a log loses each batch that touches the rest of that 32 KB block, if no other copy has them. Nothing is on a payment's path.
 
 **Test.** `TestADatabaseThatIsDamagedOnTheDiskIsNotSaved` and `TestAFolderThatWasSetAsideIsReadWithoutASoundDatabase` in `internal/state/store`.

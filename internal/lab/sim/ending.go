@@ -197,7 +197,7 @@ func (n *node) checkKept(base *partial) bool {
 	}
 	n.w.reachIf(GivenUp, n.locked.Seq > base.Seq)
 	for _, s := range n.w.wallets.sends {
-		answer, err := kept.Payment(s.ID, false)
+		answer, err := kept.PaymentSince(replica.Cursor{}, s.ID, false)
 		if errors.Is(err, replica.ErrPruned) && n.replica.Tips().Oldest > 1 {
 			continue
 		}

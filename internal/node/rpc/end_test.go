@@ -111,6 +111,10 @@ func TestAnEndedNodeTellsExactlyWhatTheSuccessorHasKept(t *testing.T) {
 			node.Propose(last)
 			successor := f.SuccessorAt(node.Head().Header)
 			node.Propose(lost)
+			receipts := map[chain.ID]*api.Payment{f.ID(last): {}, f.ID(lost): {}}
+			for id, receipt := range receipts {
+				must(t, conn.Call(ctx, api.MethodPayment, api.PaymentParams{ID: id}, receipt))
+			}
 			cursors := map[api.Cursor]string{api.Cursor(node.Feed.End().String()): "revoked 2, locked 2"}
 			if lockedMore {
 				node.Finalize()
@@ -128,6 +132,10 @@ func TestAnEndedNodeTellsExactlyWhatTheSuccessorHasKept(t *testing.T) {
 				equal(t, level >= chain.Locked, true)
 			}
 			equal(t, ask(lost).State, api.StateExpired)
+			for id, receipt := range receipts {
+				must(t, conn.Call(ctx, api.MethodPayment, api.PaymentParams{ID: id, Cursor: receipt.Cursor, AfterEnd: true}, receipt))
+				equal(t, receipt.Revoked, id == f.ID(lost))
+			}
 			wantError(t, conn.Call(ctx, api.MethodPayment, api.PaymentParams{ID: f.ID(lost)}, nil), api.CodeEnded, "")
 
 			equal(t, eventsToTheEnd(t, f.subscribe(conn, api.SubscribeParams{FromSeq: 1, AfterEnd: true})), "partial 1, locked 1, final 1, partial 2, locked 2")

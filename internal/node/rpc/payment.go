@@ -148,7 +148,7 @@ func (c *call) lookUp(q *question, proof bool) (found finding, _ *api.Error) {
 	if kept, refusal := c.server.kept(q.afterEnd); refusal != nil {
 		return found, refusal
 	} else if kept != nil {
-		answer, err = kept.Payment(q.id, proof)
+		answer, err = kept.PaymentSince(q.shown, q.id, proof)
 	}
 	if q.ignoreParents && errors.Is(err, replica.ErrOfParent) {
 		err = nil

@@ -34,19 +34,20 @@ func (k *Kept) Base() *chain.Header { return k.base }
 // Has reports whether there is such a receipt of the node's, and the successor has kept it.
 func (k *Kept) Has(receipt *api.Receipt) bool { return receipt != nil && receipt.Seq <= k.base.Seq }
 
-// Payment is as in Reader. A purchase without a receipt up to the base has expired, whatever its expiry: nothing more executes.
-func (k *Kept) Payment(id chain.ID, proof bool) (api.Payment, error) {
-	answer, err := k.replica.Payments.Payment(id, 0, proof)
+// PaymentSince is as in Payments. A purchase without a receipt up to the base has expired, whatever its expiry: nothing more executes.
+func (k *Kept) PaymentSince(shown Cursor, id chain.ID, proof bool) (api.Payment, error) {
+	answer, err := k.replica.Payments.PaymentSince(shown, id, 0, proof)
 	if err != nil && !errors.Is(err, ErrOfParent) {
 		return answer, err
 	}
+	revoked := answer.Revoked || shown != Cursor{} && shown.Head() > k.base.Seq
 	if !k.Has(answer.Receipt) {
 		answer, err = api.Payment{ID: id, State: api.StateExpired}, k.replica.Payments.checkNotOfParent(id)
 	}
 	if answer.Receipt == nil || answer.Receipt.Outcome == chain.Declined {
 		answer.Scope = api.ScopePurchase
 	}
-	answer.AsOf.Position = k.base.Position()
+	answer.AsOf.Position, answer.Revoked = k.base.Position(), revoked
 	return answer, err
 }
 

@@ -66,6 +66,9 @@ func TestAFolderThatWasSetAsideIsReadWithoutASoundDatabase(t *testing.T) {
 				check(t, err)
 				for n := run * perRun; n < (run+1)*perRun; n++ {
 					check(t, s.Write([]Change{{Key: Key{Table: Headers, N: n}, Value: value(n)}, {Key: Key{Table: Progress}, Value: []byte{byte(run)}}}))
+					if run == 2 { // Otherwise the whole log may be one batch.
+						check(t, s.Sync())
+					}
 				}
 				check(t, s.Close())
 			}

@@ -192,6 +192,25 @@ func TestACopyIsDurableOnceItHasBeenOpened(t *testing.T) {
 	expectRows(t, mustOpen(t, dir, crashed), string(make([]byte, 100)))
 }
 
+func TestANewFoldersOwnNameSurvivesAPowerLoss(t *testing.T) {
+	dir, disk := t.TempDir(), vfs.NewCrashableMem()
+	check(t, disk.MkdirAll(filepath.Dir(dir), 0o755))
+	for above := dir; above != "/"; {
+		above = filepath.Dir(above)
+		folder, err := disk.OpenDir(above)
+		check(t, err)
+		check(t, errors.Join(folder.Sync(), folder.Close()))
+	}
+	check(t, disk.MkdirAll(dir, 0o755))
+	s := mustOpen(t, dir, disk)
+	s.Put(Receipts, 0, []byte("synced"))
+	s.Commit()
+	check(t, s.Sync())
+	crashed := disk.CrashClone(vfs.CrashCloneCfg{})
+	check(t, s.Close())
+	expectRows(t, mustOpen(t, dir, crashed), "synced")
+}
+
 func TestAStartOnAFullDiskLeavesNoTableBehind(t *testing.T) {
 	dir := usedFolder(t)
 	before, _ := filepath.Glob(filepath.Join(dir, rowsName, "*.sst"))

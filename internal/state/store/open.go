@@ -186,7 +186,7 @@ func open(dir string, chainID chain.Hash, files vfs.FS, sizes sizes, checks ...f
 func inspect(dir string, chainID chain.Hash, files vfs.FS, sizes sizes, checks []func(*Store) error) error {
 	s, err := openReadOnly(dir, chainID, files, sizes, io.NopCloser(nil))
 	if errors.Is(err, ErrCorrupt) && !holdsData(files, dir) {
-		return nil // It is new.
+		return nameFullDisk(syncAll(files, dir)) // It is new.
 	} else if err != nil {
 		return err
 	}
