@@ -202,8 +202,7 @@ func (c *checker) hasRival(e record.Entry, a wire.Act) bool {
 
 // limitsJustChanged says whether an issuer's cap or outstanding money may have been other in the node's locked state than in its latest.
 func (c *checker) limitsJustChanged(e record.Entry) bool {
-	latest := e.Error.Data.AsOf.Seq
-	locked := min(c.finalBy(e.Start-staleMS), latest)
+	locked, latest := c.finalBy(e.Start-staleMS), c.finalBy(e.End+slotMS) // A validator goes by its log, which can be ahead of as_of.
 	return !slices.Equal(c.governanceAt(locked).Issuers, c.governanceAt(latest).Issuers)
 }
 

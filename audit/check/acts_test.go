@@ -15,8 +15,8 @@ func TestAnIssueIsUnsettledOnlyJustAfterItsCapHasChanged(t *testing.T) {
 	}
 	c.decisions = []decision{{}, {changedAt, wire.Governance{Issuers: []wire.Issuer{{Cap: 1}}}}}
 	for seq, want := range map[uint64]bool{changedAt - 1: false, changedAt: true, changedAt + 10: false} {
-		e := record.Entry{Start: int64(seq) * slotMS, Error: new(wire.Error)}
-		e.Error.Data.Reason, e.Error.Data.AsOf.Seq = "unsettled", seq
+		e := record.Entry{Start: int64(seq) * slotMS, End: int64(seq) * slotMS, Error: new(wire.Error)}
+		e.Error.Data.Reason = "unsettled"
 		if got := c.trueOfAct(e, wire.Act{Kind: wire.Issue}); got != want {
 			t.Errorf("at seq %d the refusal counts as true: %t", seq, got)
 		}
