@@ -1,6 +1,9 @@
 package sim
 
 import (
+	"cmp"
+	"slices"
+
 	"kestrel/chain"
 	"kestrel/internal/state/ethtx"
 )
@@ -126,16 +129,18 @@ func (t *keyTrail) check(w *world, p *partial, r *chain.Receipt) {
 	}
 }
 
+// An allowance is what a key has spent in its present period, if its budget began at a time.
+type allowance struct {
+	since chain.Expiry
+	spent chain.Amount
+}
+
 // standing replays what the branch has done with the key that signed a receipt.
+//
+// No receipt says whether a key went with one that it descends from. If it is authorized again after that, its budget may have begun anew.
 func (t keyTrail) standing(p *partial, r *chain.Receipt) (revoked, authorized bool, spent chain.Amount) {
-	key, authorized := r.SignedBy(), !r.HasSigner()
-	var since chain.Expiry
-	periodOf := func(slot chain.Slot) chain.Expiry {
-		if length := chain.Expiry(budgets[key].Period); length != 0 {
-			return (slot.Second() - since) / length
-		}
-		return 0
-	}
+	key, authorized, period := r.SignedBy(), !r.HasSigner(), chain.Expiry(budgets[r.SignedBy()].Period)
+	possible, sponsor, mayHaveGone := []allowance{{}}, r.Payer, false
 	for i := range t {
 		past, in := &t[i].receipt, t[i].in
 		if past.Payer != r.Payer || !p.extends(in) {
@@ -143,12 +148,27 @@ func (t keyTrail) standing(p *partial, r *chain.Receipt) (revoked, authorized bo
 		}
 		switch change := past.KeyChange(); {
 		case change.Key == key && change.Action == chain.RevokeKey:
-			revoked, authorized, spent = revoked || authorized, false, 0
-		case change.Key == key && change.Action == chain.AuthorizeKey && !authorized:
-			revoked, authorized, since = false, true, in.Slot.Second()
-		case past.SignedBy() == key && periodOf(in.Slot) == periodOf(p.Slot):
-			spent += past.Amount
+			revoked, authorized, possible = revoked || authorized, false, []allowance{{}}
+		case change.Action == chain.RevokeKey:
+			mayHaveGone = mayHaveGone || change.Key == sponsor || change.Key == r.Payer
+		case change.Key == key && change.Action == chain.AuthorizeKey:
+			if fresh := (allowance{since: in.Slot.Second()}); !authorized {
+				possible = []allowance{fresh}
+			} else if mayHaveGone {
+				possible = append(possible, fresh)
+			}
+			revoked, authorized, sponsor, mayHaveGone = false, true, past.SignedBy(), false
+		case past.SignedBy() == key:
+			for i := range possible {
+				possible[i].charge(past.Amount, period, in.Slot, p.Slot)
+			}
 		}
 	}
-	return revoked, authorized, spent
+	return revoked, authorized, slices.MinFunc(possible, func(a, b allowance) int { return cmp.Compare(a.spent, b.spent) }).spent
+}
+
+func (a *allowance) charge(amount chain.Amount, period chain.Expiry, then, now chain.Slot) {
+	if period == 0 || (then.Second()-a.since)/period == (now.Second()-a.since)/period {
+		a.spent += amount
+	}
 }

@@ -122,10 +122,15 @@ func (rs *restarts) loseKeptDisks(r *restart) {
 	}
 }
 
-// stranded reports the known halt in which a restart has lost most of its disks before its first lock. All its validators must say so.
+// stranded reports the known halt in which a restart has lost most of its disks before its first lock.
+// All its validators must say so, unless only the lost disks had its base.
 func (rs *restarts) stranded() bool {
+	w, r := rs.w, rs.bereft
 	silent := func(v *validator) bool { return v.process == nil || v.process.view.Wait.Because != recovery.DisksLost }
-	return rs.bereft != nil && rs.w.record.tip().committee.epoch < rs.bereft.next.epoch && !slices.ContainsFunc(rs.w.members(), silent)
+	hasBase := func(v *validator) bool {
+		return v.replica == nil || w.record.find(v.replica.Head().Header.Hash).extends(r.base)
+	}
+	return r != nil && w.record.tip().committee.epoch < r.next.epoch && (!slices.ContainsFunc(w.members(), silent) || !slices.ContainsFunc(w.members(), hasBase))
 }
 
 // changeSides gives an honest validator an old or empty disk during a split, and puts it on the other side.
