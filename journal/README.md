@@ -147,6 +147,7 @@ Bugs have [a journal of their own](bugs/README.md).
 | [checking-recovery](checking-recovery.md) | A coarse model and two storms for recovery. The model found a fork: a marker outlived the witnesses of a move. |
 | [model-checking](model-checking.md) | Rejoining and the change of epoch in spin, and what had to be left out for it to finish. |
 | [simulating-forks](simulating-forks.md) | Drawn forks, faults during a half-sent restart, and what 15,000 more seeds found. |
+| [earlier-audits](earlier-audits.md) | What the audit found before 0.1.0, on one machine and on 40. |
 | [simulating-growth](simulating-growth.md) | Why neither checker saw founders outgrown or restarts come late, and what they find now. |
 | [simulating-rarer-faults](simulating-rarer-faults.md) | Six more weathers, what the judge had to learn for them, and what fresh seeds found. |
 | [simulated-load](simulated-load.md) | Overload, thin links and packet loss in the simulator, and where promises 8 and 9 still break. |

@@ -1,6 +1,6 @@
 # Coming back
 
-[An independent review](../audit/REPORT.md) on 40 virtual machines found two things about nodes that return from an outage.
+[An independent review](earlier-audits.md) on 40 virtual machines found two things about nodes that return from an outage.
 
 ## Current too soon
 

@@ -178,7 +178,7 @@ The same faults were repeated at 46069f3, on four-core machines. Three slow disk
 **That check reported one violation.** While four of the seven clocks were 4 s ahead, a resend was refused as `expired` 4.2 s before its expiry by the wallet's clock.
 In that build, chain time followed the majority's clocks, so by that time the answer was true. The checker [does not excuse it](../internal/lab/check/README.md#what-a-fault-excuses).
 
-[Independent reviews](../audit/REPORT.md) have since run such faults at full size.
+[Independent reviews](earlier-audits.md) have since run such faults at full size.
 
 ## Repeating it
 

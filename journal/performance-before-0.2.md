@@ -151,7 +151,7 @@ processors, and the host withheld 31 processor-seconds from the run of 1,759. On
 Four validators on one machine are limited by the load itself beyond 100,000/s. While the gate was being written, 130,000/s on the Xeon dropped nothing but had verdicts of up to **2.4 s**,
 and 300,000/s of up to **7.1 s**, when the load was 3.7 s late with its own sends.
 
-**After a halt** the wallets that waited all return at once, and for one or two seconds many are refused as overloaded. [An independent review](../audit/REPORT.md) has the figures.
+**After a halt** the wallets that waited all return at once, and for one or two seconds many are refused as overloaded. [An independent review](earlier-audits.md) has the figures.
 
 ## Beside CometBFT
 

@@ -1,7 +1,7 @@
 # The scorecard of 0.2
 
 All 5,108 simulated runs were made at 63cea67a, and none broke a rule of safety. [The earlier record](results/scorecard-83887e5e.jsonl) is from 83887e5e, 214 commits before 0.1.0.
-Of 687 rows, 33 are better beyond their noise, and these 13 are worse. The simulator has changed too, so a difference need not be the product's. None of them was traced.
+Of 687 rows, 33 are better beyond their noise, and these 13 are worse. The simulator has changed too, so a difference need not be the product's. [Two were traced](#the-two-worst-rows).
 
 | kind | row | before | now | noise | seed |
 |---|---|---|---|---|---|
@@ -21,3 +21,25 @@ Of 687 rows, 33 are better beyond their noise, and these 13 are worse. The simul
 
 Most are about links that cannot carry the load. Real processes show that too. When all uplinks shrank to about 0.5 Mbit/s, 23 to 257 of 6,200 accepted payments were dropped, where 0.1.0 dropped none in four runs.
 Leaving out the probes, the seals and jumbo packets brought that down to 0, 4 and 48, so the new background traffic is the likely cause.
+
+## The two worst rows
+
+We bisected the 786 commits between the two records.
+
+**`rush-on-slow-hosts` is the price of a choice.** Nearly all of it came with 6ba0b359, which makes refused purchases wait for up to 4.5 s, and yield to new ones. They last 10 s, so more of them expire. In seed 1:
+
+| | its parent | 6ba0b359 | 64c66e6e |
+|---|---|---|---|
+| purchases never paid | 18,539 | 35,944 | 34,937 |
+| p99 of new purchases in the last second, ms | 8,486 | 292 | 381 |
+| sends refused as `overloaded` | 482,847 | 263,102 | 283,318 |
+| carried during the rush, % of capacity | 98 | 98 | 98 |
+
+**`shrink` has really become worse, in more than one step.** A hundred seeds were too few to tell, so these are 500 fresh ones:
+
+| commit | 83887e5e | 09f58e45 | 76e59170 | ceffc438, the next | 7f624532 | early in 0.3 |
+|---|---|---|---|---|---|---|
+| runs with a needless refusal | 13 | 17 | 28 | 47 | 45 | 39 |
+
+In the four such runs among the first 60 seeds, the refusal came 2.0 to 2.3 s after the links had recovered. In the three that we read, the lanes were only then dropping their limits.
+ceffc438 refuses a purchase with under a second to live while the lane still remembers an overload, and the simulator's own wallets send such purchases. Without that rule, c80168d2 has 29 such runs. The rise from 13 to 28 was not traced.
