@@ -36,9 +36,12 @@ func newNotation(decimal, group string) notation {
 	return notation{regexp.MustCompile(pattern), strings.NewReplacer(replacements...)}
 }
 
+// rounded matches what a spreadsheet's scientific format makes of any amount: its first three digits.
+var rounded = regexp.MustCompile(`^\d[.,]\d\dE\+(0[1-9]|10)$`)
+
 // read never rounds.
 func (n notation) read(text string) (chain.Amount, bool) {
-	if !n.pattern.MatchString(text) {
+	if !n.pattern.MatchString(text) || rounded.MatchString(text) {
 		return 0, false
 	}
 	text = n.plain.Replace(text)
@@ -59,6 +62,8 @@ type amountColumn struct {
 	separator            rune
 	sawPoints, sawCommas bool
 	ambiguous            []ambiguity
+	// thousandths says that the currency is written with three decimals, as the dinar is.
+	thousandths bool
 }
 
 type ambiguity struct {
@@ -71,6 +76,8 @@ func newAmountColumn(code string, separator rune) *amountColumn {
 	c := &amountColumn{units: []string{code}, separator: separator}
 	if unit, err := currency.ParseISO(code); err == nil {
 		c.units = append(c.units, fmt.Sprint(currency.NarrowSymbol(unit)))
+		decimals, _ := currency.Standard.Rounding(unit)
+		c.thousandths = decimals == 3
 	}
 	return c
 }
@@ -107,14 +114,18 @@ func (c *amountColumn) read(cell string, row int) (chain.Amount, error) {
 // resolve decides the ambiguous amounts once all rows are read.
 func (c *amountColumn) resolve(rows []Row) ([]Row, error) {
 	for _, a := range c.ambiguous {
+		amount := a.withPoint
+		if c.sawCommas {
+			amount = a.withComma
+		}
+		// One stray cell may be all that shows the notation, so the currency must suggest the same reading.
+		hasDecimals := amount == min(a.withPoint, a.withComma)
 		// Commas between the cells cast doubt on decimal commas, but prove no points: some spreadsheets use them in every locale.
-		if c.sawPoints == c.sawCommas || c.sawCommas && c.separator == ',' {
+		if c.sawPoints == c.sawCommas || c.sawCommas && c.separator == ',' || hasDecimals != c.thousandths {
 			return nil, fmt.Errorf("line %d: the amount %q may mean %v or %v: write it without a thousands separator, and with two or four decimals",
 				rows[a.row].Line, a.text, min(a.withPoint, a.withComma), max(a.withPoint, a.withComma))
 		}
-		if c.sawCommas {
-			rows[a.row].Amount = a.withComma
-		}
+		rows[a.row].Amount = amount
 	}
 	return rows, nil
 }

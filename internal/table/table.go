@@ -189,7 +189,7 @@ func newHeader(title []string, separator rune, cells, names []string) (*header, 
 		h.columns = append(h.columns, column)
 	}
 	for column, name := range cells {
-		if name == "currency" {
+		if slices.Contains([]string{"currency", "currency code", "currency_code", "currencycode", "ccy"}, name) {
 			h.currencies = append(h.currencies, column)
 		}
 	}

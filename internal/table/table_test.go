@@ -104,11 +104,24 @@ func TestNoRowIsMisreadOrLeftOut(t *testing.T) {
 	for text, want := range map[string]string{
 		"address,amount,reference\nBOB,950 €,x\nANN,1.250 €,y":               `line 3: the amount "1.250 €" may mean`,
 		"address\tamount\treference\tnote\nANN\t1\tx\t\"\nBOB\t2\ty\t\"\n":   "line 2: a quotation mark",
+		"address;amount;reference\nBOB;99.50;x\nANN;2.400 €;y":               `line 3: the amount "2.400 €" may mean`,
+		"address,amount,reference\nANN,1.23E+05,x":                           "write it in full",
+		"address,amount,Ccy,reference\nBOB,400000,JPY,y":                     `its currency is "JPY"`,
 		"note,address,amount,reference\n\",ANN,1,x\n\",BOB,2,y\n":            "line 2: a quotation mark",
 		"address,amount,Currency,reference\nANN,1,EUR,x\nBOB,400000,JPY,y\n": `line 3: its currency is "JPY", but the chain's is EUR`,
 	} {
 		if rows, err := Read(strings.NewReader(expand(text)), payroll); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: got %v, %v, want %q", text, rows, err, want)
 		}
+	}
+}
+
+func TestThreeDigitsAreDecimalsInACurrencyThatHasThree(t *testing.T) {
+	dinars := Layout{Amount: "amount", Currency: "KWD"}
+	if rows, err := Read(strings.NewReader(expand("address;amount\nANN;2.400\nBOB;0.500")), dinars); err != nil || rows[0].Amount != 2_400_000 {
+		t.Errorf("got %v, %v", rows, err)
+	}
+	if rows, err := Read(strings.NewReader(expand("address;amount\nANN;2.400\nBOB;7,5")), dinars); err == nil {
+		t.Errorf("a stray comma gave %v", rows)
 	}
 }
