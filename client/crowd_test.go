@@ -13,6 +13,7 @@ import (
 	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/internal/lab/memnet"
+	"kestrel/internal/lab/rpctest"
 	"kestrel/internal/node/rpc"
 )
 
@@ -86,6 +87,21 @@ func TestACrowdIsPaidWithinTheRateOfOneAddress(t *testing.T) {
 		f := startForgetful(t, 1000, rpc.Limits{SourceRate: 5000})
 		if failed, ok := f.payAll(10_000).(interface{ Unwrap() []error }); ok {
 			t.Errorf("%d failed, such as with: %v", len(failed.Unwrap()), failed.Unwrap()[0])
+		}
+	})
+}
+
+func TestABurstIntoAFrozenNodeIsAllHedged(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := start(t, 2)
+		cord := rpctest.NewCord(f.ctx, f.net, f.Nodes[0].URL)
+		f.Run()
+		f.connectTo(cord.URL, f.Nodes[1].URL)
+		must(t, f.payAll(10))
+		cord.Cut()
+		began := time.Now()
+		if must(t, f.payAll(500)); time.Since(began) > time.Second {
+			t.Errorf("it took %v", time.Since(began))
 		}
 	})
 }

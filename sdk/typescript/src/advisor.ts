@@ -155,6 +155,10 @@ export class Advisor {
     return this.#crowd > LEAST_CROWD;
   }
 
+  seemsDead(node: number, now: number): boolean {
+    return now >= (this.#aliveUntil[node] ?? 0) && !this.isQuiet(now);
+  }
+
   isShut(node: number, now: number): boolean {
     return now < (this.#suspicions.get(node)?.shutUntil ?? 0);
   }

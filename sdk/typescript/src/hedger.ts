@@ -115,7 +115,8 @@ export class Hedger {
     // With or without a hedge, later payments avoid the slow node, which costs the chain nothing.
     advisor.suspect(this.tour.node, now, stage === "receipt" ? "slow" : "silent");
     // Passing on a hedge that was not accepted is free, or a run of dead nodes would use up the budget.
-    const free = this.hedges > 0 && stage !== "receipt";
+    // So is leaving a node that has lately accepted nothing, unless the chain may be full.
+    const free = stage !== "receipt" && (this.hedges > 0 || advisor.seemsDead(this.tour.node, now));
     if (!free && !advisor.spend(stage, now)) {
       this.stop();
       return false;
