@@ -109,7 +109,6 @@ var changeKinds = []changeKind{
 	{13, "seize", (*Seize)(nil)},
 	{14, "unit", (*SetUnit)(nil)},
 	{15, "waiver", (*WaiveHandover)(nil)},
-	{16, "minority-waiver", (*MinorityWaiver)(nil)},
 }
 
 func (a *Act) kind() changeKind {

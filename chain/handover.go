@@ -11,7 +11,7 @@ import (
 type Handover struct {
 	Epoch Epoch  `json:"epoch"`
 	Votes []Vote `json:"votes"` // by rising voter
-	// Waiver is the operators' [WaiveHandover] or [MinorityWaiver], with their succession. Fewer votes are then enough.
+	// Waiver is the operators' [WaiveHandover], with their succession. A majority's votes are then enough.
 	Waiver *EndProof `json:"waiver,omitempty"`
 }
 
@@ -52,14 +52,6 @@ func (h *Handover) Has(v Validator) bool {
 	return slices.ContainsFunc(h.Votes, func(vote Vote) bool { return vote.Voter == v })
 }
 
-// ByMinority returns the handover's waiver if that asks for less than a majority, or else nil.
-func (h *Handover) ByMinority() (waiver *MinorityWaiver) {
-	if h.Waiver != nil && h.Waiver.Act != nil {
-		waiver, _ = h.Waiver.Act.Change.(*MinorityWaiver)
-	}
-	return waiver
-}
-
 // Handovers are those of rising epochs.
 type Handovers []*Handover
 
@@ -77,7 +69,7 @@ func (list Handovers) Last() Epoch {
 	return list[len(list)-1].Epoch
 }
 
-// Waived returns the epochs whose handovers rest on a waiver. Across each of those, seals withstand only about a sixth of the validators, or fewer: see [Handover.ByMinority].
+// Waived returns the epochs whose handovers rest on a waiver. Across each of those, seals withstand only about a sixth of the validators.
 func (list Handovers) Waived() (epochs []Epoch) {
 	for _, h := range list {
 		if h.Waiver != nil {
@@ -119,11 +111,7 @@ func (n *Network) VerifyHandover(h *Handover) error {
 	if _, err := n.verifySigners(signed); err != nil || h.Waiver == nil {
 		return err
 	}
-	expected := n.WaiverAct(n.CommitteeOf(h.Epoch))
-	if waiver := h.ByMinority(); waiver != nil {
-		expected = n.MinorityWaiverAct(n.CommitteeOf(h.Epoch), waiver.Votes)
-	}
-	if act := h.Waiver.Act; act == nil || act.Digest() != expected.Digest() {
+	if act := h.Waiver.Act; act == nil || act.Digest() != n.WaiverAct(n.CommitteeOf(h.Epoch)).Digest() {
 		return fmt.Errorf("%w: the act is no waiver of this epoch %d", ErrProof, h.Epoch)
 	}
 	return n.Until(h.Epoch).verifyByOperators(h.Waiver.Act, h.Waiver.Succession, nil)
@@ -133,9 +121,7 @@ func (n *Network) VerifyHandover(h *Handover) error {
 func (n *Network) VotesLacking(h *Handover) int {
 	at, _ := n.find(h.Epoch)
 	needed := n.committees[max(at, 1)-1].Supermajority()
-	if waiver := h.ByMinority(); waiver != nil {
-		needed = int(waiver.Votes)
-	} else if h.Waiver != nil {
+	if h.Waiver != nil {
 		needed = n.committees[max(at, 1)-1].Quorum()
 	}
 	return max(needed-len(h.Votes), 0)
@@ -179,13 +165,10 @@ func (*WaiveHandover) Subject() string { return "waiver" }
 // Describe implements Change.
 func (c *WaiveHandover) Describe(string) string {
 	return fmt.Sprintf("LET EPOCH %d SEAL on the word of a majority of the validators before it, in place of more than two thirds.\n"+
-		"Across this change, seals then withstand only about a sixth of those validators, and clients are told so for ever.\n%s", c.Epoch, c.describeBase())
-}
-
-func (c *WaiveHandover) describeBase() string {
-	return fmt.Sprintf("The epoch began after partial block %d (block %d, part %d), whose hash is %v, by the act %v.\n"+
+		"Across this change, seals then withstand only about a sixth of those validators, and clients are told so for ever.\n"+
+		"The epoch began after partial block %d (block %d, part %d), whose hash is %v, by the act %v.\n"+
 		"SIGN ONLY IF your own node shows the same, and NEVER for two epochs that follow the same one.",
-		c.Base.Seq, c.Base.Block, c.Base.Part, c.Base.Hash, c.BegunBy)
+		c.Epoch, c.Base.Seq, c.Base.Block, c.Base.Part, c.Base.Hash, c.BegunBy)
 }
 
 // Append implements Change.
@@ -202,41 +185,4 @@ func (c *WaiveHandover) Read(d *Decoder) {
 
 func (*WaiveHandover) apply(*Governance, Place) error {
 	return errors.New("a waiver is given to the nodes directly, and never enters a block")
-}
-
-// MinorityWaiver is a [WaiveHandover] for the case that half of the former validators are gone, or no longer know what they have signed.
-type MinorityWaiver struct {
-	WaiveHandover
-	// Votes is how many must have handed over, of so many Members.
-	Votes, Members uint8
-}
-
-// MinorityWaiverAct is like WaiverAct, and makes so many votes enough. The committee must not be the first.
-func (n *Network) MinorityWaiverAct(to *Committee, votes uint8) *Act {
-	act := n.WaiverAct(to)
-	act.Change = &MinorityWaiver{*act.Change.(*WaiveHandover), votes, uint8(n.Until(to.Epoch - 1).Members())}
-	return act
-}
-
-// Withstands returns how many of the former validators may lie, without two conflicting blocks being sealed across the change.
-func (c *MinorityWaiver) Withstands() int {
-	return max((&Committee{members: int(c.Members)}).Tolerates(int(c.Votes)), 0)
-}
-
-// Describe implements Change.
-func (c *MinorityWaiver) Describe(string) string {
-	return fmt.Sprintf("LET EPOCH %d SEAL on the word of ONLY %d OF THE %d validators before it.\n"+
-		"Across this change, seals then withstand %d keys that lie or run twice, and clients are told so for ever.\n"+
-		"With one more, the others may have SEALED THE SAME MONEY ON ANOTHER CHAIN.\n%s", c.Epoch, c.Votes, c.Members, c.Withstands(), c.describeBase())
-}
-
-// Append implements Change.
-func (c *MinorityWaiver) Append(b []byte) []byte {
-	return append(c.WaiveHandover.Append(b), c.Votes, c.Members)
-}
-
-// Read implements Change.
-func (c *MinorityWaiver) Read(d *Decoder) {
-	c.WaiveHandover.Read(d)
-	c.Votes, c.Members = d.Uint8(), d.Uint8()
 }

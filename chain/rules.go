@@ -52,8 +52,6 @@ type Rules struct {
 	Units bool
 	// Seals says that more than two thirds of the validators vouch for each final block: see [Attestation].
 	Seals bool
-	// MinorityWaivers says that every node and client can read a [MinorityWaiver].
-	MinorityWaivers bool
 	// DatedGenesis says that a chain which begins in the version may have a [Genesis.BeginBy].
 	DatedGenesis bool
 	// RevocationCancelsGuardian says that when an account loses an owner key, a pending change of its guardian is cancelled.
@@ -119,7 +117,6 @@ var rules = [...]Rules{
 		AccountKeys:               true,
 		Units:                     true,
 		Seals:                     true,
-		MinorityWaivers:           true,
 		DatedGenesis:              true,
 		OneHistory:                true,
 		RequestsPaidOnce:          true,

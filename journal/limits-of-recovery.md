@@ -30,8 +30,8 @@ A genesis now has [a last day for `--first`](bugs/first-start-never-expires.md).
 
 Both leave a majority of the new committee with empty disks. That majority may have locked blocks by itself, and a process that has restarted cannot say that it did not.
 
-- **A newcomer whose host is older than its seat has lost nothing.** That is [built](bugs/known-newcomers-and-two-lost-disks.md).
-- **Nor has a disk that was empty when the restart began.** That is [built](bugs/crash-strands-a-restart-that-had-begun.md) too.
+- **Let a newcomer whose host is older than its seat count as not lost.** We built that, and [it undid a sealed payment](bugs/standby-host-hides-a-lost-majority.md).
+- **A disk that was empty when the restart began has lost nothing.** That is [built](bugs/crash-strands-a-restart-that-had-begun.md).
 - **Believe any disk which shows that the restart's epoch never began.** We built that, and it ends the halt. But a backup from the halt shows the same. With the rule, `TestACopyFromBeforeARestartDoesNotShowThatItsEpochNeverBegan` locks two partial blocks at one seq.
 
 A successor keeps all that the survivors hold, so the refusal stays for the rest.
@@ -63,8 +63,8 @@ A validator without its note signs once a supermajority has pledged without it. 
 
 - **Let three of five vouch.** Five validators withstand two liars now, and the simulator holds them to that. They would then withstand one. Of four, no number is safe: the dead one, one liar and the lost note are a supermajority.
 - **Keep the note across `disk retire`.** The command means that another host may sign, so the old note may lack the very pledge that matters.
-- **Let a newcomer note since when it has signed nothing.** That is [built](bugs/restarted-newcomer-stops-sealing.md).
-- **Let the operators sign for the lower bound.** That is [built](bugs/removing-a-dead-validator-ends-sealing.md) too, so sealing never ends for good.
+- **Let a newcomer note since when it has signed nothing.** We built that, and [it sealed a second side](bugs/standby-host-seals-a-second-side.md).
+- **Let the operators sign for a lower bound.** We built that, and [took it back](bugs/removing-a-dead-validator-ends-sealing.md), since it lowers the bound for clients that never agreed.
 
 Blocks stay final meanwhile, and the next seal covers them all.
 

@@ -33,7 +33,7 @@
 #define signers(s, e) (ones((s) & members(e)) + LIARS)
 #define majority(s, e) (2 * signers(s, e) > signers(255, e))
 #ifdef MINORITY
-#define waived(s) (2 * (signers(s, 0) + 1) > signers(255, 0)) /* MinorityWaiver, for one vote less than a majority */
+#define waived(s) (2 * (signers(s, 0) + 1) > signers(255, 0)) /* a mistake: one vote less than a majority */
 #else
 #define waived(s) majority(s, 0)
 #endif

@@ -135,13 +135,11 @@ func (s *actSubmitCommand) Run(ctx context.Context, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	switch change := file.Act.Change.(type) {
+	switch file.Act.Change.(type) {
 	case *chain.End:
 		return s.submitEnd(ctx, out, file.Act)
 	case *chain.WaiveHandover:
-		return s.submitWaiver(ctx, out, file.Act, change.Epoch)
-	case *chain.MinorityWaiver:
-		return s.submitWaiver(ctx, out, file.Act, change.Epoch)
+		return s.submitWaiver(ctx, out, file.Act)
 	case *chain.Succeed:
 		return s.submitSuccessor(ctx, out, file.Act)
 	}

@@ -14,22 +14,11 @@ import (
 )
 
 // describeWaivers says how a receipt's seal is weaker than usual, if it is.
-func describeWaivers(receipt *client.Receipt) (text string) {
-	if receipt.Seal == nil {
+func describeWaivers(receipt *client.Receipt) string {
+	if receipt.Seal == nil || receipt.Seal.Handovers.Waived() == nil {
 		return ""
 	}
-	var others chain.Handovers
-	for _, h := range receipt.Seal.Handovers {
-		if w := h.ByMinority(); w != nil {
-			text += fmt.Sprintf("The operators let only %d of %d validators hand over to epoch %d. Across that, the seal withstands %d that lie.\n", w.Votes, w.Members, w.Epoch, w.Withstands())
-		} else {
-			others = append(others, h)
-		}
-	}
-	if waived := others.Waived(); waived != nil {
-		text += fmt.Sprintf("The operators waived the handovers to epochs %d. Across those, the seal withstands only about a sixth of the validators.\n", waived)
-	}
-	return text
+	return fmt.Sprintf("The operators waived the handovers to epochs %d. Across those, the seal withstands only about a sixth of the validators.\n", receipt.Seal.Handovers.Waived())
 }
 
 func (s *actSubmitCommand) Validate() error {
@@ -89,8 +78,6 @@ func (k *keyRetireCommand) checkSigners(ctx context.Context, unsigned chain.Hand
 
 type draftWaiverCommand struct {
 	Out string `required:"" placeholder:"FILE" help:"The file to make. It must not exist."`
-	// Minority lets sealing resume without a successor. It is off because one liar may then be enough to have sealed another side: journal/bugs/removing-a-dead-validator-ends-sealing.md.
-	Minority bool `help:"If no majority can hand over, make those enough that have. Across this change, seals may then withstand no liar at all."`
 	clientFlags
 }
 
@@ -104,44 +91,46 @@ func (w *draftWaiverCommand) Run(ctx context.Context, out io.Writer) error {
 		return err
 	}
 	defer c.Close()
-	answer, err := w.testimony(ctx, w.Node[0], chain.MaxEpoch)
+	network := c.Network()
+	handover, err := w.firstIncomplete(ctx, network)
 	if err != nil {
 		return err
 	}
-	if len(answer.Incomplete) == 0 {
-		return exitError{errors.New("every handover is complete, so there is nothing to waive"), exitDeclined}
+	if _, signers, _ := network.HandoverTo(handover.Epoch); len(handover.Votes) < signers.Quorum() {
+		return exitError{fmt.Errorf("only %d of the %d validators before epoch %d have handed over, and even a waiver needs %d. Read nodes do not have those votes, so name the validators in --node", len(handover.Votes), signers.Members(), handover.Epoch, signers.Quorum()), exitDeclined}
 	}
-	network, handover := c.Network(), answer.Incomplete[0]
-	if err := network.VerifyHandover(handover); err != nil {
-		return err
-	}
-	act, err := w.actFor(network, handover)
-	if err != nil {
-		return exitError{err, exitDeclined}
-	}
-	return createDraft(out, &actfile.File{Network: network, Act: act}, w.Out)
+	return createDraft(out, &actfile.File{Network: network, Act: network.WaiverAct(network.CommitteeOf(handover.Epoch))}, w.Out)
 }
 
-// actFor returns the waiver that completes a handover with the votes that it has.
-func (w *draftWaiverCommand) actFor(network *chain.Network, h *chain.Handover) (*chain.Act, error) {
-	_, signers, _ := network.HandoverTo(h.Epoch)
-	tooFew := fmt.Sprintf("only %d of the %d validators before epoch %d have handed over, and even a waiver needs %d", len(h.Votes), signers.Members(), h.Epoch, signers.Quorum())
-	switch to := network.CommitteeOf(h.Epoch); {
-	case len(h.Votes) >= signers.Quorum():
-		return network.WaiverAct(to), nil
-	case !w.Minority:
-		return nil, fmt.Errorf("%s. If the others are gone for good, or have lost their notes, read about --minority in docs/seals.md", tooFew)
-	case !network.Protocol.Rules().MinorityWaivers:
-		return nil, fmt.Errorf("%s. For --minority, first switch the chain to version %d: earlier programs cannot read that waiver", tooFew, chain.LatestProtocol)
-	default:
-		return network.MinorityWaiverAct(to, uint8(len(h.Votes))), nil
+// firstIncomplete returns the first handover that lacks votes, with those that all the nodes have together.
+func (w *draftWaiverCommand) firstIncomplete(ctx context.Context, network *chain.Network) (*chain.Handover, error) {
+	known := make([]chain.Handovers, len(w.Node))
+	failures := w.eachNode(ctx, func(ctx context.Context, i int) error {
+		answer, err := w.testimony(ctx, w.Node[i], chain.MaxEpoch)
+		known[i] = answer.Incomplete
+		return err
+	})
+	if !slices.Contains(failures, nil) {
+		return nil, errors.Join(failures...)
 	}
+	for _, next := range network.NeedingHandovers() {
+		merged, named := &chain.Handover{Epoch: next.Epoch}, false
+		for _, h := range slices.Concat(known...) {
+			if h.Epoch == next.Epoch && network.VerifyHandover(h.Without(merged)) == nil {
+				merged, named = merged.With(h), true
+			}
+		}
+		if named && network.VotesLacking(merged) > 0 {
+			return merged, nil
+		}
+	}
+	return nil, exitError{errors.New("every handover is complete, so there is nothing to waive"), exitDeclined}
 }
 
 // submitWaiver gives each node the waiver. The validators pass it on.
-func (s *actSubmitCommand) submitWaiver(ctx context.Context, out io.Writer, act *chain.Act, epoch chain.Epoch) error {
+func (s *actSubmitCommand) submitWaiver(ctx context.Context, out io.Writer, act *chain.Act) error {
 	return s.tellEachSigned(ctx, out, act, "has the waiver", func(ctx context.Context, url string, signed *chain.EndProof) error {
-		handover := chain.Handover{Epoch: epoch, Waiver: signed}
+		handover := chain.Handover{Epoch: act.Change.(*chain.WaiveHandover).Epoch, Waiver: signed}
 		return s.call(ctx, url, api.MethodHandover, api.HandoverParams{Handover: handover.Append(nil)}, nil)
 	})
 }

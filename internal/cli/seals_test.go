@@ -35,7 +35,7 @@ func TestAKeyIsNotRetiredBeforeItsHandover(t *testing.T) {
 	succeed(t, run(t.Context(), retire, io.Discard))
 }
 
-// Those who are missing may have sealed another side.
+// A waiver lets validators without their notes sign, and those may have sealed another side.
 func TestNoWaiverIsDraftedBeforeAMajorityHasHandedOver(t *testing.T) {
 	c := rpctest.StartIn(chain.LatestProtocol, nil, 1, rpc.Limits{})
 	defer c.Close()
@@ -48,19 +48,16 @@ func TestNoWaiverIsDraftedBeforeAMajorityHasHandedOver(t *testing.T) {
 	}
 }
 
-func TestAMinoritysWaiverIsDraftedOnlyIfEveryProgramCanReadIt(t *testing.T) {
-	for version, want := range map[chain.Protocol]string{3: "first switch the chain", 4: "withstand 0 keys"} {
-		c := rpctest.StartIn(version, nil, 1, rpc.Limits{})
-		t.Cleanup(c.Close)
-		node := c.Nodes[0]
-		node.ChangeValidators(c.Rekey(1))
-		node.Finalize()
-		var out strings.Builder
-		if err := run(t.Context(), []string{"act", "draft", "waiver", "--minority", "--out", filepath.Join(t.TempDir(), "waiver.act"), "--node", node.URL}, &out); err != nil {
-			out.WriteString(err.Error())
-		}
-		if !strings.Contains(out.String(), want) {
-			t.Errorf("in version %d, the draft says %s", version, &out)
-		}
+func TestAWaiverCountsTheVotesThatAnyNodeHas(t *testing.T) {
+	c := rpctest.StartIn(chain.LatestProtocol, nil, 2, rpc.Limits{})
+	defer c.Close()
+	reader, validator := c.Nodes[0], c.Nodes[1]
+	validator.ChangeValidators(c.Rekey(1))
+	validator.Finalize()
+	reader.Follow(validator.Node)
+	draft := []string{"act", "draft", "waiver", "--out", filepath.Join(t.TempDir(), "waiver.act"), "--node", strings.Join(c.URLs(), ",")}
+	succeed(t, validator.Seals().Handovers.Take(validator.Handover(1, 1)))
+	if err := run(t.Context(), draft, io.Discard); err == nil || !strings.Contains(err.Error(), "only 1 of") {
+		t.Errorf("the draft gives %v", err)
 	}
 }

@@ -6,7 +6,7 @@
 
 **Cause.** Both still counted as lost disks, although the restart had settled what the epoch begins with.
 
-**Fix.** A validator that takes a restart's own order counts as having data, as a newcomer does, unless it knows of a lock beyond the base.
+**Fix.** A validator that takes a restart's own order counts as having data, as a newcomer does, unless any validator shows that the epoch has run.
 
 **Cost.** None. The chain is still stranded if every process that consented ends before that order: see [the attempt](../limits-of-recovery.md#most-disks-of-a-restart-or-beside-newcomers-are-lost).
 

@@ -10,11 +10,9 @@
 It learns that from a witness that was voting across the change, and says how long ago a majority last showed the old epoch to be open. Both measure by their monotonic clocks, with 0.1% to spare.
 The newcomer then writes its own disk off, which counts only while every validator answers. The chain goes on from the longest log of all.
 
-An earlier cure (e9a3a82) took the *witnesses'* word that no newcomer had voted. They can miss a vote, and that [undid final payments](watcher-carries-on-old-epoch.md). A process cannot miss its own.
+An earlier cure (e9a3a82) took the *witnesses'* word that no newcomer had voted. They can miss a vote, and that [undid final payments](watcher-carries-on-old-epoch.md). A process cannot miss its own. Its host [can](standby-host-hides-a-lost-majority.md).
 
-A newcomer that has restarted [knows that its host is older than its seat](restarted-newcomer-stops-sealing.md). Unless it has noted a lock, its disk counts as unproven and not as lost, so a cold start goes on. It is not proven, since another host may have run between the two processes.
-
-**Still open** for newcomers that were started after the act, or have rebooted since: `epochs/known-newcomers-restarted-and-two-lost-disks`. Validators 0 and 1 keep their disks, and are cut off just after the change.
+**Still open** for newcomers that were started after the act, or again since: `epochs/known-newcomers-restarted-and-two-lost-disks`. Validators 0 and 1 keep their disks, and are cut off just after the change.
 
 1. The newcomers' hosts reboot, and 2 and 3 lose their disks.
 2. The newcomers cannot rejoin without 0 and 1, so their operators trust their disks, rightly, and with 2 and 3 they finalize a payment. Then 2 and 3 lose their disks, and the newcomers are rebuilt from their keys.
@@ -25,4 +23,4 @@ The chain also still waits if no validator is left whose process has run since t
 
 **Cost.** Protocol: the answer to a validator that has yet to rejoin has eight more bytes, so the peers' version is 12.
 
-**Test.** `TestNewcomersThatHaveWaitedSinceBeforeTheirEpochHaveLostNothing`, `TestRestartedNewcomersAreNoLostDisksUnlessTheyHaveNotedALock` and `TestNewcomersCountAsLostDisks` in `internal/protocol/consensus`.
+**Test.** `TestNewcomersThatHaveWaitedSinceBeforeTheirEpochHaveLostNothing` and `TestNewcomersCountAsLostDisks` in `internal/protocol/consensus`.

@@ -9,9 +9,10 @@
 **The first fix was unsafe.** It drafted the waiver however few had signed. An independent test then sealed the same money twice: one key of four ran twice, and the validator without a note completed the handover on the second side.
 The three nodes hold and hear the same in both cases. So no rule can resume here by itself, and still withstand one liar.
 
-**Fix.** The operators sign a `minority-waiver`, which names the votes that there are and the liars that those withstand. Every later proof carries it. That is the bound of a successor with as few reports, without a new chain id.
-No waiver makes a validator without a note sign any more. It waits until the handover is complete, and never adds its vote, which would hide the waiver.
+**The second broke the promise openly.** The operators signed a waiver that named fewer votes than a majority, and every later proof carried it. But both libraries still answered `sealed`, and a client had no say.
+Of four validators, one liar and two others could seal one side, and the liar and the fourth the other. The model's `MINORITY` shows such a fork. With no votes, the waiver needed no former validator at all.
 
-**Cost.** A new kind of act, which is drafted only in version 4. Across that change, seals may withstand no liar. An attempt with a flag alone was dropped, since no proof showed that.
+**Still open,** since both were taken back: see [the known issues](../../docs/known-issues.md#halts). A successor has the same low bound, but a new chain id, which each client must choose to follow.
+One part stays. No waiver makes a validator without a note sign. It waits until the handover is complete, and never adds its vote, which would hide the waiver.
 
-**Test.** `TestOnlyAMinoritysWaiverDoesWithoutADeadValidatorAndALostNote`, `TestNoWaiverIsDraftedBeforeAMajorityHasHandedOver`, and the model's `MINORITY`.
+**Test.** `TestNoWaiverIsDraftedBeforeAMajorityHasHandedOver` and `TestKnownIssueAHandoverCannotDoWithoutADeadValidatorAndALostNote`.

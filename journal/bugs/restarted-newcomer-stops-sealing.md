@@ -6,9 +6,8 @@
 
 **Cause.** Only a process that was older than its seat knew that its key had signed nothing. The next one looked like a rebuilt host.
 
-**Fix.** While a host has no note, that file says since when it has held the key, by the kernel's clock and boot id. If the seat is younger, the key has nothing to forget. The first note overwrites that, and `disk retire` clears it.
-A plain mark for "has signed nothing" would not do, since a rebuilt host also waits with only the genesis. Nor would the wall clock, which may be wrong.
+**The fix was unsafe.** A host without a note recorded since when it had held the key, by the kernel's clock and boot id. If the seat was younger, the key counted as new. That [sealed the same money twice](standby-host-seals-a-second-side.md).
 
-**Cost.** None. A reboot in that moment still counts as a new host.
+**Still open,** since that was taken back. Sealing resumes when the dead validator returns.
 
-**Test.** `TestARestartedNewcomerSealsBesideADeadValidatorIfItKeptItsRecord`.
+**Test.** `TestKnownIssueARestartedNewcomerBesideADeadValidatorPausesSealing`.

@@ -188,7 +188,7 @@ func checkInEpoch(network *chain.Network, payment *chain.Payment) *api.Error {
 	}
 	if payment.Act != nil {
 		switch payment.Act.Change.(type) {
-		case *chain.End, *chain.Succeed, *chain.WaiveHandover, *chain.MinorityWaiver: // A peer may be unable to decode these, and would ban whoever forwards one.
+		case *chain.End, *chain.Succeed, *chain.WaiveHandover: // A peer may be unable to decode these, and would ban whoever forwards one.
 			return api.Refusef(api.CodeActNotAllowed, "an act of the kind %q never enters a block", payment.Act.Kind())
 		}
 	}

@@ -326,7 +326,7 @@ func TestANodeInAnEarlierEpochRefusesNoValidForwardedPaymentForGood(t *testing.T
 func TestAnActThatNeverEntersABlockIsNotPassedOn(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		f := start(t, rpc.Limits{})
-		for _, change := range []chain.Change{new(chain.End), new(chain.Succeed), new(chain.WaiveHandover), new(chain.MinorityWaiver)} {
+		for _, change := range []chain.Change{new(chain.End), new(chain.Succeed), new(chain.WaiveHandover)} {
 			act := &chain.Act{Chain: f.Genesis.Network.ID, Change: change}
 			got := rpc.CheckForwarded(f.Genesis.Network, act.Payment(0, chain.ExpiryAt(time.Now().Add(time.Second))))
 			if got == nil || got.Code != api.CodeActNotAllowed {

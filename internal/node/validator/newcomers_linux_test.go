@@ -8,8 +8,11 @@ import (
 	"testing"
 	"time"
 
+	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/lab/memnet"
+	"kestrel/internal/protocol/recovery"
 )
 
 func TestASoleValidatorGetsASecondOnlyIfThatAnswersAtItsAddress(t *testing.T) { testNewcomer(t, 1) }
@@ -38,31 +41,73 @@ func testNewcomer(t *testing.T, founders int) {
 	})
 }
 
-// Without its record, it looks like the rebuilt host of a validator that has pledged.
-func TestARestartedNewcomerSealsBesideADeadValidatorIfItKeptItsRecord(t *testing.T) {
-	for _, fault := range []string{"none", "lost record", "retired disk"} {
-		memnet.Run(t, fault, func(t *testing.T) {
-			records := t.TempDir()
-			n := newSealingNetwork(t, 4, func(v int, config *Config) {
-				config.RecordPrefix, config.Peers = filepath.Join(records, fmt.Sprint(v)), config.Peers[:4]
-			})
-			n.expectSealed(n.members[0].url)
-			n.stop(3)
-			edits := n.newcomers(1)
-			time.Sleep(5 * time.Second)
-			n.stop(4)
-			n.beginEpochIn(chain.LatestProtocol, 0, edits...)
-			switch fault {
-			case "lost record":
-				n.check(os.Remove(recordPath(filepath.Join(records, "4"), n.Genesis.Network.ID, "pledged")))
-			case "retired disk":
-				n.check(RetireDisk(n.members[4].dir))
-			}
-			if n.start(4); fault == "none" {
-				n.expectSealed(n.members[0].url)
-			} else {
-				n.expectPause(n.connect(n.members[0].url), n.purchase(), "4 of the 5")
-			}
+// Between its two processes, the key may have served on another host, and sealed another side there.
+func TestKnownIssueARestartedNewcomerBesideADeadValidatorPausesSealing(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		records := t.TempDir()
+		n := newSealingNetwork(t, 4, func(v int, config *Config) {
+			config.RecordPrefix, config.Peers = filepath.Join(records, fmt.Sprint(v)), config.Peers[:4]
 		})
+		n.expectSealed(n.members[0].url)
+		n.stop(3)
+		edits := n.newcomers(1)
+		time.Sleep(5 * time.Second)
+		n.stop(4)
+		n.beginEpochIn(chain.LatestProtocol, 0, edits...)
+		n.start(4)
+		n.expectStatus(4, "votes", func(s api.Status) bool { return s.Voting })
+		_, err := n.paySealed(n.connect(n.members[0].url), n.purchase(), 15*time.Second)
+		knownissue.Expect(t, "four of five seal nothing", err != nil)
+	})
+}
+
+// withStandby adds validator 3 to three founders, after a trial on a standby host. failOver starts it there again, with an empty disk.
+func withStandby(t *testing.T) (n *network, failOver func()) {
+	records, host := t.TempDir(), "standby"
+	n = newSealingNetwork(t, 3, func(v int, config *Config) {
+		if config.Peers = config.Peers[:3]; v == 3 {
+			config.RecordPrefix = filepath.Join(records, host)
+		}
+	})
+	moveTo := func(name string) {
+		host = name
+		n.check(os.RemoveAll(n.members[3].dir))
+		n.boot(3)
 	}
+	n.expectSealed(n.members[0].url)
+	edits := n.newcomers(1)
+	n.stop(3)
+	moveTo("usual")
+	time.Sleep(5 * time.Second)
+	n.beginEpochIn(chain.LatestProtocol, 0, edits...)
+	n.expectStatus(3, "votes", func(s api.Status) bool { return s.Voting })
+	n.expectSealed(n.members[3].url)
+	return n, func() { moveTo("standby") }
+}
+
+func TestAStandbyHostDoesNotKnowWhatItsKeyHasPledged(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		n, failOver := withStandby(t)
+		n.stop(1)
+		n.expectSealed(n.members[3].url)
+		n.stop(3)
+		failOver()
+		n.expectStatus(3, "votes", func(s api.Status) bool { return s.Voting })
+		n.expectPause(n.connect(n.members[0].url), n.purchase(), "3 of the 4")
+	})
+}
+
+func TestAStandbyHostCountsAsALostDisk(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		n, failOver := withStandby(t)
+		for v := 1; v <= 3; v++ {
+			n.stop(v)
+			n.check(os.RemoveAll(n.members[v].dir))
+		}
+		n.boot(1)
+		n.boot(2)
+		failOver()
+		time.Sleep(10 * time.Second)
+		n.expectOrderFails(recovery.Order{Epoch: 1}, "[1-3] have no data")
+	})
 }

@@ -30,7 +30,7 @@ type sealing struct {
 	// final and undivided are as the loop last woke us for them.
 	final     uint64
 	undivided bool
-	notes     recordFile[noteRecord]
+	notes     recordFile[seal.Note]
 	// remembers is as in seal.Sealer.
 	remembers atomic.Bool
 	// reports are signed once, since anyone may ask for them and the key may be in an HSM.
@@ -145,7 +145,7 @@ const cannotNote = "cannot note what this validator pledges, so it takes no part
 // saveNote tries until the note has replaced the saved one, and reports whether that was before the context ended.
 func (s *sealing) saveNote(ctx context.Context, note seal.Note, saved *seal.Note) bool {
 	for warning, binds := (reminder{}), note.Binds(*saved); ; {
-		err := unlessHung(ctx, func() error { return s.notes.write(noteRecord{Note: note}, binds) })
+		err := unlessHung(ctx, func() error { return s.notes.write(note, binds) })
 		if err == nil {
 			*saved = note
 			return true

@@ -67,7 +67,7 @@ type Config struct {
 
 // A HostClock has the readings that package time does not offer. The wall clock is daemon.Settings.WallClock.
 type HostClock interface {
-	// Elapsed only counts, from an origin that lasts until the host reboots, and stands still while the host is suspended.
+	// Elapsed only counts, from any origin, and stands still while the host is suspended.
 	Elapsed() time.Duration
 	// Uptime is how long ago the host booted, including any time that it was suspended.
 	Uptime() time.Duration
@@ -186,7 +186,7 @@ func (n *node) load(d *daemon.Daemon) error {
 // makeCore also syncs the store.
 func (n *node) makeCore() (err error) {
 	n.core, err = consensus.New(consensus.Config{
-		Self: n.self, Key: n.Key, SpareKeys: n.keys.keys[1:], Waited: n.steady(), Unpledged: n.recalled.unpledged.age(n.Clock), Boot: n.marker.boot,
+		Self: n.self, Key: n.Key, SpareKeys: n.keys.keys[1:], Waited: n.steady(), Boot: n.marker.boot,
 		Predecessor: n.marker.open(n.Data, n.Genesis.Network.ID, n.self),
 		OnceLocked:  n.recalled.onceLocked, MarkerLifetime: n.MarkerLifetime,
 		ClockDrift: n.ClockDrift, MaxClockJump: n.MaxClockJump, Store: n.store, Replica: n.daemon.Replica, Host: n, Log: n.Log,

@@ -90,6 +90,8 @@ func (c *Core) noteOpenEpoch() {
 // may be a heartbeat older than the key, which is too short a time for another machine to have used that.
 func (s *seat) keyCameFirst() bool { return s.addedAt <= s.openAt+health.SilenceLimit }
 
+func (s *seat) holds(public chain.PublicKey) bool { return s.find(public) >= 0 }
+
 func (s *seat) find(public chain.PublicKey) int {
 	return slices.IndexFunc(s.keys, func(key chain.PrivateKey) bool { return key.Public() == public })
 }

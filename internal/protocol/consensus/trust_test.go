@@ -402,39 +402,6 @@ func TestNewcomersThatHaveWaitedSinceBeforeTheirEpochHaveLostNothing(t *testing.
 	}
 }
 
-func TestRestartedNewcomersAreNoLostDisksUnlessTheyHaveNotedALock(t *testing.T) {
-	t.Parallel()
-	for _, noted := range []uint64{0, 1} {
-		c := newCluster(t, 4)
-		var edits []chain.Edit
-		for v := chain.Validator(4); v < 7; v++ {
-			key := c.NewValidatorKey()
-			edits, c.ValidatorKeys = append(edits, chain.Edit{Kind: chain.AddValidator, Validator: v, Key: key.Public(), Address: "h:1"}), append(c.ValidatorKeys[:v:v], key)
-		}
-		startedAt := c.now
-		c.run(time.Second)
-		c.expect(c.propose(c.nodes[0], 1, edits...) == nil, "the act was refused")
-		c.lose = func(p packet) bool { return p.to >= 4 }
-		c.untilEpoch(1)
-		id, acceptance := c.payFinally(c.nodes[2])
-		c.nodes, c.lose, c.attended = append(c.nodes, nil, nil, nil), nil, true
-		for v := chain.Validator(2); v < 7; v++ {
-			memory := new(store.Memory)
-			c.check(c.open(store.New(memory)).Epochs.Learn(c.nodes[0].Network.ProofsAfter(0)...))
-			if v >= 4 {
-				c.unpledged, c.onceLocked = c.now-startedAt, noted
-			}
-			c.start(v, memory)
-		}
-		if noted > 0 {
-			c.expectHalt(c.nodes[2:]...)
-			continue
-		}
-		c.expectProgress()
-		c.expectVerdict(c.running(), id, acceptance, api.StateFinal)
-	}
-}
-
 // backUpAGuess returns a backup of validator 1 from a moment when validator 0 was rejoining. It cannot tell whether 0's present incarnation came before that one.
 func (c *cluster) backUpAGuess() *store.Memory {
 	rejoining := c.restart(c.nodes[0])

@@ -18,6 +18,8 @@ type Host struct {
 	OnceLocked uint64
 	// MarkerLifetime, if not 0, replaces the protocol's. All validators must have the same.
 	MarkerLifetime time.Duration
+	// Holds reports whether the process has a key, be it in use or not.
+	Holds func(chain.PublicKey) bool
 }
 
 // Lifetime returns how long a sync marker counts after it was last renewed. It must end, because a validator that
@@ -123,36 +125,48 @@ func (c *coldStart) noteBoots() {
 	}
 }
 
-func (c *coldStart) takeOrder(roll recovery.Roll, freeze time.Duration) {
-	c.ordered, c.consented, c.News = roll, chain.Hash{}, true
-	c.Freeze.Extend(c.Now, freeze)
-	if freeze == 0 && recovery.IsNewcomer(c.Network, c.Self) { // the epoch is only beginning, so this disk has lost nothing
-		c.log.Trust, c.undivided.newKey = max(c.log.Trust, chainlog.DiskUnproven), true
+func (e *Election) takeOrder(roll recovery.Roll, freeze time.Duration) {
+	e.ordered, e.consented, e.News = roll, chain.Hash{}, true
+	e.Freeze.Extend(e.Now, freeze)
+	newcomer := recovery.IsNewcomer(e.Network, e.Self)
+	// The order that begins an epoch has no freeze. Nor has any other, if it is heard late enough.
+	if freeze == 0 && !e.epochHasRun() && (newcomer || e.Network.Restarted()) {
+		e.log.Trust = max(e.log.Trust, chainlog.DiskUnproven) // it has lost nothing of this epoch
+		e.noteNewKey()
 	}
-	if freeze == 0 && c.Network.Restarted() && c.OnceLocked() <= c.Network.Base.Seq { // or nothing that the restart does not keep
-		c.log.Trust = max(c.log.Trust, chainlog.DiskUnproven)
-	}
-	c.Logger.Info("making a cold start on the operators' order")
+	e.Logger.Info("making a cold start on the operators' order")
+}
+
+// epochHasRun reports whether we, or any peer that we have heard from, show that the epoch may have had a leader.
+func (e *Election) epochHasRun() bool {
+	return e.evidence(func(yield func(chain.Validator, *State) bool) {
+		for v := range e.peers.states {
+			if !yield(chain.Validator(v), &e.peers.states[v]) {
+				return
+			}
+		}
+	}).HasRun()
 }
 
 // hearReport takes an order that covers the processes we know, and the freeze that we may have missed or forgotten.
-func (c *coldStart) hearReport(r recovery.Report) {
-	freeze := min(r.FrozenFor, c.MarkerLifetime())
-	if r.Ordered != 0 && r.Ordered != c.ordered && c.covers(r.Ordered) {
-		c.takeOrder(r.Ordered, freeze)
-	} else if c.log.Trust != chainlog.DiskRejoined {
-		c.Freeze.Extend(c.Now, freeze)
+func (e *Election) hearReport(r recovery.Report) {
+	freeze := min(r.FrozenFor, e.MarkerLifetime())
+	if r.Ordered != 0 && r.Ordered != e.ordered && e.covers(r.Ordered) {
+		e.takeOrder(r.Ordered, freeze)
+	} else if e.log.Trust != chainlog.DiskRejoined {
+		e.Freeze.Extend(e.Now, freeze)
 	}
 }
 
 // reviewColdStart gives the order that a restart stands for, once all that it keeps are in touch, and has the next commit save the freeze.
-// The restart's epoch cannot have begun before, since that takes an order which we hold too. So nobody has a marker of it.
+// The restart's epoch cannot have begun before, since that takes an order which every opener holds. So nobody has a marker of it.
+// A validator with a new key is no opener, and the epoch may have run without it.
 func (e *Election) reviewColdStart() {
 	if !e.Rejoined() { // One that votes begins to count with the order.
 		e.noteBoots()
 	}
-	if e.consented != (chain.Hash{}) && e.consented == e.Network.BegunBy() {
-		if evidence := e.evidence(e.credible()); evidence.Complete() {
+	if e.consented != (chain.Hash{}) && e.consented == e.Network.BegunBy() && slices.Contains(recovery.Openers(e.Network), e.Self) {
+		if evidence := e.evidence(e.credible()); evidence.Complete() && !e.epochHasRun() {
 			e.takeOrder(evidence.RollToOrder(), 0)
 		}
 	}

@@ -193,15 +193,9 @@ func (e *Election) hearReceipt(from chain.Validator, r Receipt) {
 		if !e.knownTo[from] && r.ID != 0 && e.log.Incarnation.Since == 0 {
 			takeSightings(e.log, &e.peers, r.Sightings)
 		}
-		// If this process is older than the seat, no earlier one has voted, and its empty disk has forgotten nothing.
-		if e.knownTo[from] = true; e.log.Trust == chainlog.DiskEmpty && e.predatesEpoch(e.FirstKeySince, from, r.EpochAge) {
+		if e.knownTo[from] = true; e.predatesEpoch(from, r.EpochAge) {
 			e.log.Trust = chainlog.DiskProven
-		}
-		// If only its host is, another may have had the seat between two processes. So the disk may be old, but is not lost.
-		if e.predatesEpoch(e.UnpledgedSince, from, r.EpochAge) {
-			if e.undivided.newKey = true; e.host.OnceLocked == 0 {
-				e.log.Trust = max(e.log.Trust, chainlog.DiskUnproven)
-			}
+			e.noteNewKey()
 		}
 	case r.Verdict == Superseded && e.detector.Peers[from].Live:
 		e.Logger.Warn("another machine may have run this validator since this disk was last used, so it counts as an old copy", "witness", from)

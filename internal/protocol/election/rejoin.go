@@ -36,8 +36,6 @@ type rejoin struct {
 	// FirstKey is the one that the process began with, at the steady time FirstKeySince.
 	FirstKey      chain.PublicKey
 	FirstKeySince time.Duration
-	// UnpledgedSince is since when this host has held that key, without a pledge by any earlier process.
-	UnpledgedSince time.Duration
 	// BeganAfter is a steady time at which our epoch had not begun, or 0 if we know of none.
 	BeganAfter time.Duration
 	// knownTo says which peers have saved our incarnation, and outdated whose own has been superseded.
@@ -212,14 +210,15 @@ func (e *Election) EnterEpoch() {
 	e.peers.states, e.progressAt, e.holding = env.Resized(e.peers.states, e.Network.Size()), e.Now, 0
 }
 
-// predatesEpoch reports whether we are a newcomer with our first key, and a peer's Receipt shows that the epoch began after a steady time.
-func (e *Election) predatesEpoch(since time.Duration, witness chain.Validator, epochAge time.Duration) bool {
+// predatesEpoch reports whether a peer's Receipt shows that this process, a newcomer's, has held its key since before the epoch began.
+// So no earlier one has voted with that key, and its empty disk has forgotten nothing. That is how a newcomer differs from a lost disk.
+func (e *Election) predatesEpoch(witness chain.Validator, epochAge time.Duration) bool {
 	p := &e.detector.Peers[witness]
-	if epochAge == 0 || !p.Live || e.peers.states[witness].Term.Epoch() != e.Network.Epoch {
+	if epochAge == 0 || !p.Live || e.peers.states[witness].Term.Epoch() != e.Network.Epoch || e.log.Trust != chainlog.DiskEmpty {
 		return false
 	}
 	const clockError = 1000 // one part in so many
-	return e.Key.Public() == e.FirstKey && since < p.SentAfter()-epochAge-epochAge/clockError && recovery.IsNewcomer(e.Network, e.Self)
+	return e.Key.Public() == e.FirstKey && e.FirstKeySince < p.SentAfter()-epochAge-epochAge/clockError && recovery.IsNewcomer(e.Network, e.Self)
 }
 
 // WaitingFor returns what keeps us from voting.

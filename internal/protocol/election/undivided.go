@@ -1,17 +1,29 @@
 package election
 
 import (
+	"slices"
+
 	"kestrel/chain"
 	"kestrel/internal/protocol/chainlog"
+	"kestrel/internal/protocol/recovery"
 )
 
 // undivided finds out whether our key can have signed for another side of a fork than ours, as far as the election can tell.
 type undivided struct {
-	// newKey says that the key had no seat before this host held it, and that no earlier process has pledged with it since.
+	// newKey says that the key had no seat before this process held it.
 	newKey bool
 	// withUs says which peers have voted for our chain, in this epoch and above our fence, and count how many.
 	withUs [chain.MaxValidators]bool
 	count  int
+}
+
+// noteNewKey is called if this process is older than the epoch's first leader.
+// A key that is added again is not new: it would sign the handover of its former committee, and may have sealed another side there.
+func (e *Election) noteNewKey() {
+	hadSeat := slices.ContainsFunc(e.Network.Committees(), func(c *chain.Committee) bool {
+		return c.Epoch < e.Network.Epoch && slices.ContainsFunc(c.Voters(), func(v chain.Validator) bool { return e.host.Holds(c.Key(v)) })
+	})
+	e.undivided.newKey = e.undivided.newKey || !hadSeat && recovery.IsNewcomer(e.Network, e.Self)
 }
 
 // NoteVotes is called with the votes in each of a peer's statuses.

@@ -159,11 +159,20 @@ func (e Evidence) lostDisks() []chain.Validator {
 
 // formerVoters leaves out the newcomers, until their epoch locks a block. They have had nothing to lose.
 func (e Evidence) formerVoters() Evidence {
-	begun := slices.ContainsFunc(e.Witnesses, func(w Witness) bool { return max(w.Locked, w.OnceLocked) > e.Network.Base.Seq })
+	begun := e.hasLocked()
 	return e.Where(func(w Witness) bool { return begun || !IsNewcomer(e.Network, w.Validator) })
 }
 
-// IsNewcomer reports whether the latest epoch is a validator's first.
+func (e Evidence) hasLocked() bool {
+	return slices.ContainsFunc(e.Witnesses, func(w Witness) bool { return max(w.Locked, w.OnceLocked) > e.Network.Base.Seq })
+}
+
+// HasRun reports whether any witness shows that the epoch may have had a leader.
+func (e Evidence) HasRun() bool {
+	return e.hasLocked() || slices.ContainsFunc(e.Witnesses, func(w Witness) bool { return w.Term.Round() > e.Network.Epoch.FirstRound()+1 })
+}
+
+// IsNewcomer reports whether the latest epoch has added a validator. Its key may have had a seat before.
 func IsNewcomer(network *chain.Network, v chain.Validator) bool {
 	return network.Epoch == 0 || slices.ContainsFunc(network.EditsAfter(network.Epoch-1), func(edit chain.Edit) bool {
 		return edit.Kind == chain.AddValidator && edit.Validator == v

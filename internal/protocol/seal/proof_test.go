@@ -49,17 +49,7 @@ func TestAProofOfASealCannotBeForged(t *testing.T) {
 	waived, otherBase := copyOf(t, sound), *network.Committee
 	waive(21, waiver(*network.Committee, net.OperatorKeys...))(&waived)
 	otherBase.Base = early
-	minority := func(votes uint8) *chain.EndProof {
-		act := network.MinorityWaiverAct(network.Committee, 15)
-		for _, key := range net.OperatorKeys {
-			act.Approve(key)
-		}
-		act.Change.(*chain.MinorityWaiver).Votes = votes
-		return &chain.EndProof{Act: act}
-	}
-	few := copyOf(t, sound)
-	waive(15, minority(15))(&few)
-	for _, proof := range []chain.SealProof{sound, waived, few} {
+	for _, proof := range []chain.SealProof{sound, waived} {
 		if err := new(copyOf(t, proof)).Verify(network, early.Position()); err != nil {
 			t.Fatal(err)
 		}
@@ -79,8 +69,6 @@ func TestAProofOfASealCannotBeForged(t *testing.T) {
 		"a waiver on 20 votes":     waive(20, waived.Handovers[0].Waiver),
 		"a waiver by a stranger":   waive(21, waiver(*network.Committee, net.AccountKeys...)),
 		"a waiver of another base": waive(21, waiver(otherBase, net.OperatorKeys...)),
-		"14 of a minority of 15":   waive(14, minority(15)),
-		"a minority made smaller":  waive(14, minority(14)),
 		"an end for a waiver":      waive(21, net.EndProof()),
 		"an empty waiver":          waive(21, new(chain.EndProof)),
 	} {

@@ -1,16 +1,14 @@
 // Seals and handovers, as docs/protocol.md defines them.
 
-import type { EndProof, Handover, Header, Hex, Position, ProvenReceipt, SealProof } from "./api.js";
-import { Tag, bytes32, fromHex, hash, join, toHex, u32, u64, u8 } from "./bytes.js";
+import type { Handover, Header, Hex, Position, ProvenReceipt, SealProof } from "./api.js";
+import { Tag, bytes32, hash, join, toHex, u32, u64, u8 } from "./bytes.js";
 import { readApproved } from "./ending.js";
-import { ActReader } from "./epochs.js";
 import { ProofError } from "./errors.js";
 import { climb, strictly } from "./merkle.js";
 import { type Committee, type Network, epochOf, verifyAnchor, verifyVotes } from "./network.js";
 import { verifyReceipt } from "./proof.js";
 
 const WAIVER_CODE = 15;
-const MINORITY_WAIVER_CODE = 16;
 const ZERO = new Uint8Array(32);
 
 export const hasSeals = ({ protocol }: Committee): boolean => protocol >= 3;
@@ -23,23 +21,16 @@ function statement(network: Network, signers: Committee, at: Position, next: Uin
 }
 
 function verifyHandover(network: Network, signers: Committee, next: Committee, { votes, waiver }: Handover): void {
-  const needed = waiver ? votesWith(waiver, network, signers, next) : Math.floor((2 * sizeOf(signers)) / 3) + 1;
-  if (!(votes.length >= needed)) throw new ProofError(`too few validators have handed over to epoch ${next.epoch}`);
+  if (!(votes.length > (waiver ? sizeOf(signers) / 2 : (2 * sizeOf(signers)) / 3))) {
+    throw new ProofError(`too few validators have handed over to epoch ${next.epoch}`);
+  }
   verifyVotes(signers, hash(Tag.handover, statement(network, signers, next.base, bytes32(next.digest!))), votes);
-}
-
-/** Verifies a waiver, and returns how many votes it makes enough. */
-function votesWith(waiver: EndProof, network: Network, signers: Committee, next: Committee): number {
+  if (!waiver) return;
   const { seq, block, part, hash: base } = next.base;
-  const epoch = join(u32(next.epoch), bytes32(next.digest!), u64(seq), u64(block), u8(part), bytes32(base));
-  const minority = new ActReader(waiver.act).code === MINORITY_WAIVER_CODE;
-  const [code, size] = minority ? [MINORITY_WAIVER_CODE, epoch.length + 2] : [WAIVER_CODE, epoch.length];
-  const change = readApproved(network.until(next.epoch), waiver.act, waiver, code, size);
-  const needed = minority ? fromHex(change)[epoch.length]! : Math.floor(sizeOf(signers) / 2) + 1;
-  if (change !== toHex(minority ? join(epoch, u8(needed), u8(sizeOf(signers))) : epoch)) {
+  const change = join(u32(next.epoch), bytes32(next.digest!), u64(seq), u64(block), u8(part), bytes32(base));
+  if (readApproved(network.until(next.epoch), waiver.act, waiver, WAIVER_CODE, change.length) !== toHex(change)) {
     throw new ProofError("the operators have waived another handover");
   }
-  return needed;
 }
 
 /** Verifies a proof's seal, and the handovers beyond those that are known to be good. It returns the proof with all of them. */

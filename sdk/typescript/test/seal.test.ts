@@ -1,12 +1,9 @@
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
-import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
-import { ed25519 } from "@noble/curves/ed25519.js";
-import * as bytes from "../src/bytes.js";
 import * as sdk from "../src/index.js";
 import { Devnet } from "./devnet.js";
 
@@ -37,19 +34,6 @@ async function decide(...draft: string[]): Promise<void> {
     await kestrel("act", "sign", file, "--yes", "--key", join(devnet.folder, `network/keys/operator-${operator}.key`));
   }
   await kestrel("act", "submit", file, "--node", node, "--timeout", "5m");
-}
-
-/** Turns a waiver into one that names its votes, and has the operators sign that. */
-function forMinority(waiver: sdk.Hex, votes: number, members: number): sdk.Hex {
-  const [raw, codeAt, size] = [bytes.fromHex(waiver), 44, 85];
-  const change = bytes.join(bytes.u8(16), raw.slice(codeAt + 1, codeAt + 1 + size), Uint8Array.of(votes, members));
-  const unsigned = bytes.join(raw.slice(0, codeAt), change);
-  const approvals = [0, 1, 2].map((operator) => {
-    const text = readFileSync(join(devnet.folder, `network/keys/operator-${operator}.key`), "utf8");
-    const seed = Buffer.from(text.trim().slice(-64), "hex");
-    return bytes.join(ed25519.getPublicKey(seed), ed25519.sign(bytes.hash(bytes.Tag.act, unsigned), seed));
-  });
-  return bytes.toHex(bytes.join(unsigned, bytes.u32(approvals.length), ...approvals.sort(Buffer.compare)));
 }
 
 async function untilPaused(reason: RegExp, signal: AbortSignal): Promise<void> {
@@ -113,17 +97,6 @@ test("with a third down nothing is sealed, until the operators waive a handover"
       forge(forged.seal!);
       assert.throws(() => sdk.verifySeal(client.network, forged), sdk.ProofError, name);
     }
-
-    const byOneVote = (needed: number, members: number) => () => {
-      const copy = structuredClone(receipt);
-      const { votes, waiver } = copy.seal!.handovers![0]!;
-      votes.pop();
-      waiver!.act.raw = forMinority(waiver!.act.raw, needed, members);
-      sdk.verifySeal(client.network, copy);
-    };
-    byOneVote(1, 3)();
-    assert.throws(byOneVote(2, 3), /too few/);
-    assert.throws(byOneVote(1, 1), /another handover/);
   } finally {
     process.kill(devnet.pid(devnet.validators[2]!), "SIGCONT");
   }
