@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"path"
 	"path/filepath"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -25,7 +27,8 @@ func nameSpoilt(err error) error {
 }
 
 // checkDatabase opens the captured database as a start would, and fails unless it has every batch up to this one.
-func (c capture) checkDatabase(synced uint64) error {
+// It reads each table that is not yet in sound, and leaves the present ones there.
+func (c capture) checkDatabase(synced uint64, sound map[fileVersion]bool) error {
 	files, err := c.database()
 	if err != nil {
 		return err
@@ -37,22 +40,40 @@ func (c capture) checkDatabase(synced uint64) error {
 	if err = d.checkBatches(); err == nil && d.batch < synced {
 		err = fmt.Errorf("%w: batch %d was synced, and the log ends with %d", ErrCorrupt, synced, d.batch)
 	}
+	if err == nil {
+		err = c.checkTablesOf(d, sound)
+	}
 	return nameSpoilt(cmp.Or(err, d.Close()))
 }
 
-// checkTable reads all blocks of a file, if it is one of the database's tables.
-func (f *capturedFile) checkTable() error {
-	if path.Ext(f.path) != ".sst" {
-		return nil
-	}
-	table, err := openTable(f.open())
-	if err == nil {
-		err = cmp.Or(table.ValidateBlockChecksums(), table.Close())
-	}
+// checkTablesOf goes by the manifest, since a capture may also have a table that is still being written.
+func (c capture) checkTablesOf(d *database, sound map[fileVersion]bool) error {
+	levels, err := d.db.SSTables()
 	if err != nil {
-		return nameSpoilt(nameDamage(fmt.Errorf("%s: %w", f.path, err)))
+		return err
+	}
+	listed := map[string]bool{}
+	for _, table := range slices.Concat(levels...) {
+		listed[path.Join(rowsName, table.BackingSSTNum.String()+".sst")] = true
+	}
+	maps.DeleteFunc(sound, func(file fileVersion, _ bool) bool { return !listed[file.path] })
+	for _, file := range c {
+		if listed[file.path] && !sound[file.fileVersion] {
+			if err := file.checkTable(); err != nil {
+				return nameDamage(fmt.Errorf("%s: %w", file.path, err))
+			}
+			sound[file.fileVersion] = true
+		}
 	}
 	return nil
+}
+
+func (f *capturedFile) checkTable() error {
+	table, err := openTable(f.open())
+	if err != nil {
+		return err
+	}
+	return cmp.Or(table.ValidateBlockChecksums(), table.Close())
 }
 
 // A capturedFS shows Pebble the files of a capture. The embedded one has only their names.

@@ -64,3 +64,12 @@ func TestADatabaseThatIsDamagedOnTheDiskIsNotSaved(t *testing.T) {
 		})
 	}
 }
+
+func TestATableThatIsStillBeingWrittenIsNoDamage(t *testing.T) {
+	archiveTest(t, func(t *testing.T, a *archive) {
+		a.grow(20)
+		check(t, os.WriteFile(filepath.Join(a.dir, rowsName, "999999.sst"), []byte("its first block"), 0o644))
+		check(t, a.offload())
+		a.restored().expectUpTo(20)
+	})
+}

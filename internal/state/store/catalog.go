@@ -182,6 +182,7 @@ func (o *Offloader) saveFiles(ctx context.Context, synced uint64) ([]catalogEntr
 			done[i] = known
 			continue
 		}
+		delete(o.soundTables, file.fileVersion)
 		transfers.Go(func() error {
 			target, changed, err := o.saveFile(ctx, file)
 			if err == nil {
@@ -194,7 +195,7 @@ func (o *Offloader) saveFiles(ctx context.Context, synced uint64) ([]catalogEntr
 	if err = transfers.Wait(); err == nil && mended.Load() {
 		err = errMended
 	} else if err == nil {
-		err = all.checkDatabase(synced) // last, so that it also sees damage from during the upload
+		err = all.checkDatabase(synced, o.soundTables) // last, so that it also sees damage from during the upload
 	}
 	clear(o.readBack)
 	var entries []catalogEntry
@@ -212,8 +213,8 @@ func (o *Offloader) saveFile(ctx context.Context, file capturedFile) (target obj
 		holed := &holedVolume{volume: v, file: file.content}
 		file.content = holed
 		target, mended, err = o.successorOf(ctx, holed, filesFolder, file.size)
-	} else if target, err = objectOf(ctx, filesFolder, file.reader()); err == nil {
-		err = file.checkTable()
+	} else {
+		target, err = objectOf(ctx, filesFolder, file.reader())
 	}
 	if err == nil {
 		err = o.remote.ensure(ctx, target, file.reader())

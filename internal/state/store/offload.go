@@ -28,6 +28,8 @@ type Offloader struct {
 	hasHeaders bool
 	// readBack holds the files of the latest catalog, and any that have been read back since.
 	readBack map[fileVersion]object
+	// soundTables are the tables of the database that have been checked since their latest upload.
+	soundTables map[fileVersion]bool
 	// audited is the volume that Audit has last read, or 0.
 	audited uint64
 	// listings says which part of the volumes Audit lists next.
@@ -44,7 +46,7 @@ func (s *Store) Offloader(keep int64) *Offloader {
 	m.volumesMu.Lock()
 	defer m.volumesMu.Unlock()
 	m.sizes.largestVolume = min(m.sizes.largestVolume, max(keep/4, 1)) // The open ones cannot leave.
-	o := &Offloader{store: s, volumes: m, remote: s.remote, keep: keep, readBack: map[fileVersion]object{}, listings: rand.Uint64()}
+	o := &Offloader{store: s, volumes: m, remote: s.remote, keep: keep, readBack: map[fileVersion]object{}, soundTables: map[fileVersion]bool{}, listings: rand.Uint64()}
 	o.recallDoubts()
 	return o
 }
