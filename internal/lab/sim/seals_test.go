@@ -102,7 +102,7 @@ func (w *world) loseDiskAndChangeSides(wholeHost bool) {
 	if v.wipe(); wholeHost {
 		v.records = records{}
 	}
-	s.far, s.turncoats = append(s.far, v), append(s.turncoats, v)
+	s.far = append(s.far, v)
 }
 
 const sealerFile = "internal/protocol/seal/sealer.go"
