@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -91,5 +92,30 @@ func TestAFolderThatWasSetAsideIsReadWithoutASoundDatabase(t *testing.T) {
 				t.Errorf("%d rows are lost, the progress is %v, or the folder has changed", lost, progress)
 			}
 		})
+	}
+}
+
+func TestARowThatWasReadBackOutlivesTheLog(t *testing.T) {
+	dir := t.TempDir()
+	s := mustOpen(t, dir, vfs.Default)
+	for n := range uint64(2) {
+		time.Sleep(time.Duration(n) * time.Second)
+		s.Put(Headers, n+1, []byte("header"))
+		s.Commit()
+		_, err := s.Reread(Headers, n+1)
+		check(t, cmp.Or(err, s.Sync()))
+	}
+	check(t, s.Close())
+	logs, _ := filepath.Glob(filepath.Join(dir, rowsName, "*.log"))
+	for _, log := range logs {
+		removeFile(t, log)
+	}
+	_, err := SetAside(dir)
+	check(t, err)
+	var row []byte
+	s = mustOpen(t, dir, vfs.Default)
+	check(t, s.VisitSetAside(func(other *Store) bool { row, err = other.Get(Headers, 2); return true }))
+	if check(t, cmp.Or(err, s.Close())); string(row) != "header" {
+		t.Errorf("the row is %q", row)
 	}
 }

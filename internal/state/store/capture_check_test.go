@@ -55,11 +55,15 @@ func TestADatabaseThatIsDamagedOnTheDiskIsNotSaved(t *testing.T) {
 				a.grow(5)
 				check(t, a.Sync())
 				c.damage(t, latestOfDatabase(t, a.dir, c.files))
-				if err := a.Save(t.Context(), a.last); !errors.Is(err, ErrCorrupt) || !errors.Is(a.Sync(), ErrCorrupt) {
+				saved := uint64(20)
+				if err := a.Save(t.Context(), a.last); c.files == "*.log" { // The running database can replace that.
+					check(t, err)
+					saved = a.last
+				} else if !errors.Is(err, ErrCorrupt) || !errors.Is(a.Sync(), ErrCorrupt) {
 					t.Errorf("the save ended with %v, and the store with %v", err, a.Err())
 				}
 				check(t, CheckRefill(t.Context(), a.id, a.bucket))
-				a.restored().expectUpTo(20)
+				a.restored().expectUpTo(saved)
 			})
 		})
 	}

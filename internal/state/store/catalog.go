@@ -109,13 +109,13 @@ func (b *objects) readCatalogs(ctx context.Context) (sound []*catalog, wrong map
 var errMended = errors.New("the disk keeps losing rows")
 
 // Save gives the bucket all that Restore needs to make the folder as it is now, which holds so many partial blocks, and reads that back.
-// From then on Reread confirms the rows that are there now. Damage to the files of the database fails the store.
+// From then on Reread confirms the rows that are there now. Damage to the database's manifest or tables fails the store.
 func (o *Offloader) Save(ctx context.Context, blocks uint64) error {
 	if err := o.recognizeBucket(ctx); err != nil {
 		return err
 	}
 	err := o.save(ctx, blocks)
-	if errors.Is(err, errMended) || errors.Is(err, errSpoiltDatabase) {
+	if errors.Is(err, errMended) || errors.Is(err, errSpoiltDatabase) && o.store.flush() == nil {
 		err = o.save(ctx, blocks)
 	}
 	if errors.Is(err, errSpoiltDatabase) {

@@ -1,6 +1,11 @@
 package store
 
-import "kestrel/chain"
+import (
+	"cmp"
+	"time"
+
+	"kestrel/chain"
+)
 
 // Reread is GetCommitted, but first has the kernel forget a value that lies in a volume, so that the answer comes from the disk.
 // If the store Offloads, the answer comes from the bucket, and a row that has yet to be saved there is ErrUnavailable.
@@ -10,11 +15,39 @@ func (s *Store) Reread(t Table, n uint64) ([]byte, error) {
 		return s.rereadSaved(key)
 	}
 	if s.volumes != nil {
-		if err := s.use("read", func() error { return s.volumes.evict(key) }); err != nil {
+		if err := cmp.Or(s.flushThrough(key), s.use("read", func() error { return s.volumes.evict(key) })); err != nil {
 			return nil, err
 		}
 	}
 	return s.committed(key)
+}
+
+// A flushNote says which partial blocks are in the database's tables.
+type flushNote struct {
+	through uint64
+	at      time.Time
+}
+
+// flushThrough makes sure that a partial block no longer depends on the log, which a running database never reads back.
+// Strangers can ask for that, so it flushes at most once a second.
+func (s *Store) flushThrough(key Key) error {
+	switch flushed := cmp.Or(s.flushed.Load(), new(flushNote)); {
+	case key.Table != Headers && key.Table != Wholes || key.N <= flushed.through:
+		return nil
+	case time.Since(flushed.at) < time.Second:
+		return ErrUnavailable
+	}
+	_, last, _ := s.Bounds(Headers)
+	err := s.flush()
+	if err == nil {
+		s.flushed.Store(&flushNote{last, time.Now()})
+	}
+	return err
+}
+
+// flush writes all committed rows from memory to tables.
+func (s *Store) flush() error {
+	return cmp.Or(s.Sync(), s.use("write", func() error { return s.database.guard(s.database.db.Flush) }))
 }
 
 // evict fails only if the database does. Whatever is wrong with a pointer or its volume, the read that follows finds.

@@ -45,6 +45,8 @@ type Store struct {
 	segments *pinnedSegments
 	// remote is nil until UseBucket.
 	remote *remote
+	// flushed is nil until Reread has had to flush the database.
+	flushed atomic.Pointer[flushNote]
 
 	timeSync func(time.Duration)
 	// format is the folder's when it was opened, or 0 if it was new.
