@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -34,9 +35,7 @@ func (s *Service) transactionCount(ctx context.Context, args arguments) (any, er
 		for s.outbox.taken(turn{account.Address, account.Nonce}) {
 			account.Nonce++
 		}
-	}
-	if err == nil && (t.level == chain.Provisional || t.level == chain.Locked) {
-		s.noteQuote(turn{account.Address, account.Nonce}, t.level)
+		s.quoted.Add(turn{account.Address, account.Nonce}, time.Now())
 	}
 	return hexutil.Uint64(account.Nonce), err
 }

@@ -13,7 +13,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -60,10 +59,8 @@ type Service struct {
 	// lastCurrent is how long after started the node was last seen to be current.
 	started     time.Time
 	lastCurrent atomic.Int64
-	quoting     sync.Mutex
-	quoted      *lru.Cache[turn, quote]
-	// firstTwins has, by the transfer's hash, a context for each send that waits for a twin.
-	firstTwins sync.Map
+	// quoted says when a turn was last given out as the pending nonce.
+	quoted *lru.Cache[turn, time.Time]
 	// aliases leads from the hash that go-ethereum's client computes for a header to its block.
 	aliases *lru.Cache[common.Hash, chain.Position]
 	recent  *recentChanges
@@ -77,7 +74,7 @@ type Service struct {
 // New returns a service, which needs Run.
 func New(config Config) *Service {
 	return &Service{
-		Config: config, outbox: newOutbox(), started: time.Now(), quoted: lru.NewCache[turn, quote](mostQuoted),
+		Config: config, outbox: newOutbox(), started: time.Now(), quoted: lru.NewCache[turn, time.Time](mostQuoted),
 		aliases: lru.NewCache[common.Hash, chain.Position](mostAliases),
 		recent:  &recentChanges{read: config.Replica.Frame}, listing: limit.PerProcessors(4), picking: limit.PerProcessors(4), recovering: limit.PerProcessors(4),
 	}

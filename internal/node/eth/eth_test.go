@@ -447,7 +447,7 @@ func TestARefusedRepeatDoesNotEndTheResends(t *testing.T) {
 				drop()
 				ctx, cancel := context.WithTimeout(t.Context(), patience)
 				defer cancel()
-				if _, err := f.sendBytes(ctx, transfer.Raw); err != nil {
+				if _, err := f.send(ctx, transfer.Raw); err != nil {
 					t.Fatalf("%v: the repeat got %v", code, err)
 				}
 				refusing.Store(false)
@@ -538,7 +538,7 @@ func TestARepeatIsNotRefusedWhileAnUnansweredSendMayExecute(t *testing.T) {
 				// A caller who has hung up starts no resends, which would keep the transfer open by themselves.
 				expectInDoubt := func() {
 					t.Helper()
-					if _, err := f.sendBytes(ctx, transfer.Raw); err != nil {
+					if _, err := f.send(ctx, transfer.Raw); err != nil {
 						t.Errorf("the send got %v", err)
 					}
 				}

@@ -145,3 +145,35 @@ func TestASynchronousSendInAHaltGivesItsHashBeforeViemGivesUp(t *testing.T) {
 		}
 	})
 }
+
+func TestASynchronousSendCountsItsWaitFromItsStart(t *testing.T) {
+	for _, forward := range []time.Duration{3300 * time.Millisecond, 12 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			f, began := newFixture(), time.Now()
+			f.Submit = func(_ *chain.Payment, reply func(api.Acceptance, *api.Error)) {
+				time.AfterFunc(forward, func() { reply(api.Acceptance{}, api.Errorf(api.CodeOutcomeUnknown, "no answer")) })
+			}
+			transfer := f.network.Transfer(0, 0, 1, 1).Transfer
+			expect(t, f.ask("eth_sendRawTransactionSync", transfer.Raw), `"data":"`+transfer.Hash.String())
+			if took := time.Since(began); took >= 10*time.Second {
+				t.Errorf("it took %v", took)
+			}
+			if f.outbox.find(transfer.Hash) == nil {
+				t.Error("the node does not see the transfer through")
+			}
+		})
+	}
+}
+
+func TestARetrySucceedsWhileTheFirstCallStillWaits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture()
+		f.signAnew() // viem asks for the nonce to estimate the gas, too.
+		transfer := f.signAnew()
+		var first sync.WaitGroup
+		first.Go(func() { f.expectSent(t, transfer) })
+		time.Sleep(20 * time.Millisecond)
+		f.expectSent(t, transfer)
+		first.Wait()
+	})
+}

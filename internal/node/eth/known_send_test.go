@@ -2,6 +2,7 @@ package eth
 
 import (
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -59,14 +60,17 @@ func TestKnownIssueATransferThatOneNodeRefusesExecutesThroughAnother(t *testing.
 	knownissue.Expect(t, "an app that signs anew after the error pays twice", strings.Contains(answer, "through another") && received == 2)
 }
 
-func TestKnownIssueEqualPaymentsAtTwoNodesAreOneTransfer(t *testing.T) {
+func TestKnownIssueEqualPaymentsAtOnceAreOneTransfer(t *testing.T) {
 	var answers [2]string
 	var received chain.Amount
 	synctest.Test(t, func(*testing.T) {
 		f := newFixture()
-		other := f.sibling()
-		first, second := f.signAnew(), other.signAnew()
-		answers = [2]string{f.ask("eth_sendRawTransaction", first.Raw), other.ask("eth_sendRawTransaction", second.Raw)}
+		var calls sync.WaitGroup
+		for i, transfer := range []*chain.Transfer{f.signAnew(), f.signAnew()} {
+			calls.Go(func() { answers[i] = f.ask("eth_sendRawTransaction", transfer.Raw) })
+			synctest.Wait()
+		}
+		calls.Wait()
 		f.executeSubmitted()
 		received = f.received()
 	})

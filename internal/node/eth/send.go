@@ -19,7 +19,7 @@ import (
 const (
 	// holdFor is how long a transfer waits for a lane, or for its payer's earlier ones while none of them executes.
 	holdFor = 2 * time.Second
-	// defaultSyncWait and holdFor end within the 10 s after which viem gives up, and so would not learn the hash.
+	// defaultSyncWait includes the send. It ends within the 10 s after which viem gives up, and so would not learn the hash.
 	defaultSyncWait = 7 * time.Second
 	// nonceCache is for how long ethers 6 uses an answer again.
 	nonceCache = 250 * time.Millisecond
@@ -30,14 +30,14 @@ func (s *Service) sendRaw(ctx context.Context, args arguments) (any, error) {
 	if err := args.into(1, &raw); err != nil {
 		return nil, err
 	}
-	payment, err := s.sendBytes(ctx, raw)
+	payment, err := s.send(ctx, raw)
 	if err != nil {
 		return nil, err
 	}
 	// A wallet that went on sooner would sign its next payment with the same nonce. If that were for
 	// the same payee and amount, it would pass for a repeat of this one.
-	if last, ok := s.quoted.Peek(turnOf(payment)); ok && !last.pending.IsZero() {
-		wait.For(ctx, nonceCache-time.Since(last.pending))
+	if at, ok := s.quoted.Peek(turnOf(payment)); ok {
+		wait.For(ctx, nonceCache-time.Since(at))
 	}
 	return payment.Transfer.Hash, nil
 }
@@ -45,17 +45,19 @@ func (s *Service) sendRaw(ctx context.Context, args arguments) (any, error) {
 // sendRawSync is EIP-7966.
 func (s *Service) sendRawSync(ctx context.Context, args arguments) (any, error) {
 	var raw hexutil.Bytes
-	timeoutMS := math.HexOrDecimal64(defaultSyncWait.Milliseconds())
+	var timeoutMS math.HexOrDecimal64
 	if err := args.into(1, &raw, &timeoutMS); err != nil {
-		return nil, err
-	}
-	payment, err := s.sendBytes(ctx, raw)
-	if err != nil {
 		return nil, err
 	}
 	patience := time.Duration(min(uint64(timeoutMS), uint64(LongestCall.Milliseconds()))) * time.Millisecond
 	if patience == 0 {
-		patience = defaultSyncWait
+		bounded, cancel := context.WithTimeout(ctx, defaultSyncWait)
+		defer cancel()
+		ctx, patience = bounded, defaultSyncWait
+	}
+	payment, err := s.send(ctx, raw)
+	if err != nil {
+		return nil, err
 	}
 	// The transfer is on its way or done. Any other error than this one, with its hash, would pass for a refusal.
 	receipt, err := s.awaitReceipt(ctx, payment.Transfer.Hash, patience)
@@ -66,7 +68,9 @@ func (s *Service) sendRawSync(ctx context.Context, args arguments) (any, error) 
 	return receipt, nil
 }
 
-func (s *Service) sendBytes(ctx context.Context, raw []byte) (*chain.Payment, error) {
+// send fails only if the transfer has not executed, and will not by this node's doing. A wallet has two readings of the answer,
+// "sent" and "pay again", so a repeat and a send in doubt succeed, and the node sees them through.
+func (s *Service) send(ctx context.Context, raw []byte) (*chain.Payment, error) {
 	if !s.recovering.Acquire(ctx, LongestCall) {
 		return nil, ErrBusy
 	}
@@ -75,27 +79,21 @@ func (s *Service) sendBytes(ctx context.Context, raw []byte) (*chain.Payment, er
 	if err != nil {
 		return nil, err
 	}
-	return payment, s.sendUnlessTwin(ctx, payment)
-}
-
-// send fails only if the transfer has not executed, and will not by this node's doing. A wallet has two readings of the answer,
-// "sent" and "pay again", so a repeat and a send in doubt succeed, and the node sees them through.
-func (s *Service) send(ctx context.Context, payment *chain.Payment) error {
 	switch {
 	case s.spent(turnOf(payment)):
-		return s.explainSpent(ctx, payment)
+		return payment, s.explainSpent(ctx, payment)
 	case s.outbox.renew(payment, time.Now()):
-		return nil
+		return payment, nil
 	case s.Replica.Payments.JustSettled(payment.ID, 0):
 		s.adopt(payment)
-		return nil
+		return payment, nil
 	case s.outbox.mayExecute(payment.Transfer.Hash):
 	case ctx.Err() != nil: // The node is stopping, or the wallet has given up.
-		return ErrBusy
+		return nil, ErrBusy
 	case s.outbox.size() >= mostSent:
-		return &Error{Code: codeLimit, Message: "txpool is full"}
+		return nil, &Error{Code: codeLimit, Message: "txpool is full"}
 	}
-	return s.deliver(ctx, payment)
+	return payment, s.deliver(ctx, payment)
 }
 
 // spent reports whether a locked transfer has used a turn.
