@@ -28,7 +28,7 @@ const (
 	batchRows, batchEvents = 50_000, 256
 	// databasePatience is how long one transaction may take.
 	databasePatience = time.Minute
-	// stopPatience is how long a stop waits for a conflict to be saved.
+	// stopPatience is how long a stop waits for a conflict or a group's edit to be saved.
 	stopPatience = 10 * time.Second
 	// mostFiltered is the longest list of accounts that a node will filter by.
 	mostFiltered = 10_000
@@ -271,43 +271,62 @@ func (f *follower) subscription(from *database.Progress) api.SubscribeParams {
 }
 
 func (f *follower) write(ctx context.Context, writer *database.Writer, events <-chan api.Event) error {
-	for {
-		batch, err := nextBatch(ctx, events, writer.Rows)
-		if err != nil {
-			return err
-		}
-		if len(batch) > 0 {
-			writing, cancel := context.WithTimeout(ctx, databasePatience)
-			done := f.freshness.writing()
-			notified, err := writer.Apply(writing, batch)
-			done()
-			if cancel(); err != nil {
-				return fmt.Errorf("database: %w", err)
+	silence := time.NewTimer(retryPause)
+	defer silence.Stop()
+	for ; ; silence.Reset(retryPause) {
+		select {
+		case first := <-events:
+			if batch := nextBatch(first, events, writer.Rows); len(batch) > 0 {
+				if err := f.apply(ctx, writer, batch); err != nil {
+					return err
+				}
+			} else if err := f.saveEdits(ctx, writer); err != nil {
+				return err
 			}
-			f.webhooks.Advance(writer.Progress(), notified)
+			f.freshness.advance(writer.Progress())
+		case <-silence.C:
+			if err := f.saveEdits(ctx, writer); err != nil {
+				return err
+			}
+		case <-ctx.Done():
+			return cmp.Or(f.saveEdits(ctx, writer), ctx.Err())
 		}
-		f.freshness.advance(writer.Progress())
 	}
 }
 
-// nextBatch waits for an event, and adds those that are already waiting. So an index that keeps up
+func (f *follower) apply(ctx context.Context, writer *database.Writer, batch []api.Event) error {
+	writing, cancel := context.WithTimeout(ctx, databasePatience)
+	defer cancel()
+	done := f.freshness.writing()
+	notified, err := writer.Apply(writing, batch)
+	if done(); err != nil {
+		return fmt.Errorf("database: %w", err)
+	}
+	f.webhooks.Advance(writer.Progress(), notified)
+	return nil
+}
+
+// saveEdits saves the groups' edits that no event has brought along. It makes a stop wait, since the next start could not date them.
+func (f *follower) saveEdits(ctx context.Context, writer *database.Writer) error {
+	if !f.db.HasUnsavedEdits() {
+		return nil
+	}
+	saving, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(stopPatience, cancel) })()
+	return f.apply(saving, writer, nil)
+}
+
+// nextBatch adds to an event those that are already waiting. So an index that keeps up
 // commits each event at once, and one that is behind commits many together. It leaves out heartbeats.
 // A revocation ends a batch, because the rest of its transaction would have only one connection.
-func nextBatch(ctx context.Context, events <-chan api.Event, rowsOf func(*api.Event) int) (batch []api.Event, err error) {
-	for rows := 0; ; {
-		select {
-		case event := <-events:
-			if event.Type != api.EventHeartbeat {
-				batch, rows = append(batch, event), rows+rowsOf(&event)
-			}
-			if event.Type == api.EventRevoked {
-				return batch, nil
-			}
-		case <-ctx.Done():
-			return nil, ctx.Err()
+func nextBatch(event api.Event, events <-chan api.Event, rowsOf func(*api.Event) int) (batch []api.Event) {
+	for rows := 0; ; event = <-events {
+		if event.Type != api.EventHeartbeat {
+			batch, rows = append(batch, event), rows+rowsOf(&event)
 		}
-		if len(events) == 0 || rows >= batchRows || len(batch) >= batchEvents {
-			return batch, nil
+		if event.Type == api.EventRevoked || len(events) == 0 || rows >= batchRows || len(batch) >= batchEvents {
+			return batch
 		}
 	}
 }

@@ -464,3 +464,45 @@ func TestARestartOfAnIndexThatIsBehindLosesNoLeaversWebhook(t *testing.T) {
 		}
 	})
 }
+
+func TestARestartOfAnIndexThatIsCutOffKeepsTheDateOfAGroupsEdit(t *testing.T) {
+	for _, untilStop := range []time.Duration{0, 8 * time.Second} {
+		t.Run(untilStop.String(), func(t *testing.T) { restartInACut(t, untilStop) })
+	}
+}
+
+func restartInACut(t *testing.T, untilStop time.Duration) {
+	memnet.Test(t, func(t *testing.T) {
+		f := newFixture(t, "sqlite", memnet.New())
+		withAcme, write := f.acmesFile(1)
+		var cut atomic.Bool
+		s := f.start(withAcme, func(c *index.Config) {
+			c.Nodes.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+				conn, err := f.memory.DialContext(ctx, network, address)
+				return cuttable{conn, cut.Load}, err
+			}
+		}).catchUp()
+		acme := s.addAcmesEndpoint(chain.Final)
+		f.node.Finalize()
+		s.catchUp()
+		time.Sleep(time.Second)
+		cut.Store(true)
+		pass := func(d time.Duration) { time.Sleep(d); f.Slot += chain.Slot(d / chain.SlotDuration) }
+		f.node.Finalize(f.Purchase(0, 1, 1), f.Purchase(0, 2, 1))
+		pass(10 * time.Second)
+		write(f.Address(2))
+		if pass(untilStop); untilStop > 0 { // A crash would not lose it either.
+			must(0, f.sql().QueryRow("SELECT 1 FROM departures").Scan(new(int)))
+		}
+		must(0, s.stop())
+		pass(10 * time.Second)
+		f.node.Finalize(f.Purchase(0, 1, 2), f.Purchase(0, 2, 2))
+		var heard []string
+		for _, m := range f.start(withAcme).catchUp().heardInOrder(acme, 3) {
+			heard = append(heard, fmt.Sprint(m.Account, uint64(m.Payment.Amount)))
+		}
+		if want := []string{fmt.Sprint(f.Address(1), 1), fmt.Sprint(f.Address(2), 2)}; !slices.Equal(heard, want) {
+			t.Errorf("stopped after %v, it heard of %v, not %v", untilStop, heard, want)
+		}
+	})
+}

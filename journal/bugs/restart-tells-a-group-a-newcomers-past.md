@@ -10,7 +10,7 @@
 The writer plays those edits through in order, and saves when each member came and went, so a restart while it is behind changes nothing.
 A first fix kept only one such moment, in memory, and only while nodes answered.
 
-**Still open, for an edit that the index did not see, or could not save before it stopped.** A file has only the time of its last edit. "A sale, then one edit" leaves the same file and time as "that edit, the sale, then another save".
+**Still open, for an edit that the index did not see, or that its database did not take before it stopped.** A file has only the time of its last edit. "A sale, then one edit" leaves the same file and time as "that edit, the sale, then another save".
 So any rule is wrong in one of the two. Going by the file's time would, in the second, lose a member's sale and tell a group of a merchant who had left it. A program that appends merchants all day, or a deployment that copies the files, makes that the usual case.
 Doing so only for a single changed line does not help, since the other save may have changed nothing. After a restore it would leak days of a leaver's sales.
 The present rule tells a group nothing that it may not read, since its past is that of its present members. A cure needs dates in the file itself.

@@ -121,3 +121,9 @@ func (l *editLog) forget(saved map[string][]edit) {
 		l.groups[name].unsaved = slices.Clone(l.groups[name].unsaved[len(edits):])
 	}
 }
+
+// HasUnsavedEdits reports whether a Writer's next transaction, even one without events, would save an edit of a group.
+func (db *DB) HasUnsavedEdits() bool {
+	_, edits := db.edits.read(db.groups)
+	return len(edits) > 0
+}
