@@ -131,10 +131,14 @@ func priorityOf(amount chain.Amount) int64 { return int64(len(strconv.FormatUint
 
 // messageID is the same if a database that was restored from a backup makes a locked or final payment's message again.
 // A provisional payment can be announced, revoked and announced again, and each of those needs its own id.
+// So does the expiry of a hold with other figures, after a successor has left out a capture.
 func messageID(endpoint string, message *api.Webhook) string {
 	name := fmt.Sprint(endpoint, " ", message.Type, " ", message.PaymentID())
 	if message.Revocation != nil || message.Payment != nil && message.Payment.Level == chain.Provisional {
 		name += fmt.Sprint(" ", message.Sequence)
+	}
+	if message.Type == api.WebhookHoldExpired && message.Payment.Hold.Captured != 0 {
+		name += fmt.Sprint(" captured ", uint64(message.Payment.Hold.Captured))
 	}
 	if message.Account != (chain.Address{}) {
 		name += fmt.Sprintf(" %x", message.Account[:])
