@@ -11,7 +11,8 @@ Two causes were cured: [a successor that never caught up](bugs/a-stale-successor
 | `thin-busy` 24; `overload-sites` 1, 14 | refusals long after the load or the fault | The validator is catching up from one source, with one answer of about 20 KB every 150 to 450 ms. That is at most a few times the chain's pace. |
 | `overload-sites` 10, 14 | `cut_off` in place of `overloaded` | The validator has backed off or is catching up, so its lane is closed. A closed lane blames the load only while a third of the others are full. |
 | `shrink-short-queues` 1 | refusals 2 s after the links recover | The limits are still rising, when one lane's sub-blocks are 200 ms late and it brakes again. |
-| `overload-sites` 52; `overload-regions` 82; `shrink-short-queues` 59 | drops | The cause is not known. |
+| `overload-regions` 82 | drops | One TCP link to the proposer stalls for over half a second. The proposer [now waits](bugs/a-proposer-went-by-an-owners-old-status.md), but fetches the lane one sub-block at a time, and its 250 ms run out. |
+| `shrink-short-queues` 59 | drops | Lanes reopen at 1,150 payments a second, on links that carry 720. A sub-block has reached only one peer when the proposer's wait ends, 700 ms after it was sent. |
 
 ## Tried, and not kept
 

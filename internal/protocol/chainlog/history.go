@@ -75,6 +75,7 @@ func (l *Log) ApplyHistory(run []Fetched, certificate *chain.Certificate) (exten
 func (l *Log) executeCertified(run []Fetched) (_ []*replica.Executed, err error) {
 	executed, parent := make([]*replica.Executed, len(run)), l.Replica.At(run[0].Seq-1)
 	for i, fetched := range run {
+		l.Observer.Executing(int(fetched.Count))
 		l.Counts.Work += uint64(fetched.Count)
 		var agrees bool
 		if fetched.Frame.Frame != nil {

@@ -37,6 +37,8 @@ type Observer interface {
 	Locked(byVotes bool)
 	// Reset follows when the Raft log has been replaced by one that ends at a certified partial block.
 	Reset()
+	// Executing comes before so many payments are executed. The caller can do nothing else meanwhile.
+	Executing(payments int)
 }
 
 // Config is what a Log is made from.
@@ -231,6 +233,7 @@ func (l *Log) build(parent built, header chain.Header, subs []*chain.SubBlock) (
 	if count > chain.MaxPartialPayments {
 		return built{}, errors.New("too many payments")
 	}
+	l.Observer.Executing(count)
 	executed := l.Replica.ExecuteSubBlocks(parent.executed, header.Term.Epoch(), header.Slot, subs, prepared)
 	l.Counts.Work += uint64(count)
 	whole.Contents = chain.SealContents(whole.ListsHash(), executed.Receipts, executed.Protocol())

@@ -184,6 +184,28 @@ func TestOnFullLinksABlockStaysOpenForSubBlocksThatAreDueButNotForEver(t *testin
 	}
 }
 
+// The owner's statuses wait in the same queue as its sub-block, so only the others can tell a proposer of it.
+func TestABlockStaysOpenForASubBlockOfWhichOnlyOthersHaveTold(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5)
+	c.fillLinks()
+	for _, n := range c.nodes {
+		c.pay(n)
+	}
+	c.run(time.Second)
+	proposer := c.proposerAfter(4)
+	owner, next := c.nodes[(int(proposer.Self)+4)%5], proposer.head().Next
+	c.run(chain.PartialInterval * 4 / 5) // too late for this block
+	c.lose = func(p packet) bool {
+		return p.to == next && (p.from == owner.Self || p.data[0] == kindSubBlock || p.data[0] == kindRelayed)
+	}
+	id, acceptance := c.pay(owner)
+	end := (acceptance.LastSlot + 1).Start()
+	c.until("its last slot is over", func() bool { return owner.ChainTime().After(end.Add(longestWait / 5)) })
+	c.lose = nil
+	c.expectVerdict(c.nodes, id, acceptance, api.StateFinal)
+}
+
 // A status describes only the latest two last slots of its lane, and a payment that is accepted while the block is overdue opens a third.
 func TestABlockStaysOpenForADueSubBlockThoughItsLaneHasGoneOn(t *testing.T) {
 	t.Parallel()

@@ -285,3 +285,43 @@ func TestAnOldLockIsABacklogOnlyWhileTheMachinesAreOverloaded(t *testing.T) {
 		c.expect(load.Backlog > health.TargetDelay == test.counts, "%s: the backlog is %v", name, load.Backlog)
 	}
 }
+
+// The owner's host all but stops in the middle of a partial block, which began before the lane's next cut was due.
+func TestALaneSendsWhatItHasAcceptedBeforeALongExecution(t *testing.T) {
+	t.Parallel()
+	for _, slow := range []bool{true, false} {
+		c := newCluster(t, 5)
+		c.settleLoad()
+		proposer := c.proposerAfter(1)
+		owner, seq := c.nodes[(int(proposer.Self)+4)%5], proposer.head().Seq
+		c.pay(proposer)
+		c.until("a partial block is on its way", func() bool { return proposer.head().Seq > seq })
+		loop := &health.Meter{Memory: time.Second, Sample: 1}
+		if slow {
+			loop.Add(0, chain.PartialInterval, 1)
+		}
+		owner.MeasureLoad(0, loop, new(admission.Limiter))
+		id, acceptance := c.pay(owner)
+		c.until("the owner executes it", func() bool { return owner.Counts.Work > 0 })
+		if !slow {
+			c.expect(owner.Waiting() == 1, "a quick lane has left its beat")
+			continue
+		}
+		owner.paused = true
+		c.expectVerdict(c.others(owner), id, acceptance, api.StateFinal)
+	}
+}
+
+// Every validator holds the sub-block, but none gets round to its block until its last slot has long passed.
+func TestAChainThatFallsTwoSecondsBehindSkipsNoAcceptedPayment(t *testing.T) {
+	t.Parallel()
+	for behind, want := range map[chain.Slot]api.State{4: api.StateFinal, 6: api.StateDropped} {
+		c := newCluster(t, 5)
+		owner := c.nodes[(int(c.proposerAfter(4).Self)+4)%5]
+		c.until("the block is final", func() bool { return owner.locked().Closes })
+		id, acceptance := c.pay(owner)
+		c.until("all have the sub-block", func() bool { return !slices.ContainsFunc(c.nodes, func(n *node) bool { return !n.has(acceptance) }) })
+		c.now += time.Duration(behind)*chain.SlotDuration + chain.PartialInterval
+		c.expectVerdict(c.nodes, id, acceptance, want)
+	}
+}

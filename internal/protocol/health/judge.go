@@ -65,6 +65,11 @@ func (m *Monitor) Arriving() float64 { return m.load.Received.Rate }
 // Speed returns how many payments a second we can execute and write, or 0 if that is unknown.
 func (m *Monitor) Speed() float64 { return m.speed }
 
+// ExecutionTime returns how long so many payments would keep the loop busy.
+func (m *Monitor) ExecutionTime(payments int) time.Duration {
+	return time.Duration(payments) * m.perPayment
+}
+
 // Needed returns how many validators, ourselves included, must keep up with the chain.
 func (m *Monitor) Needed() int { return max(m.flows.needed, m.quorum) }
 

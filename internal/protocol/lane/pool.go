@@ -179,6 +179,16 @@ func (p *Pool) Lapsed(owner chain.Validator, included chain.Mark, slot chain.Slo
 	return included
 }
 
+// FirstOutlasting returns the mark of a lane's first sub-block whose last slot is after this one, if the pool has any.
+func (p *Pool) FirstOutlasting(owner chain.Validator, slot chain.Slot) (chain.Mark, bool) {
+	for _, sub := range p.lanes[owner].subs {
+		if sub.LastSlot > slot {
+			return sub.Mark, true
+		}
+	}
+	return chain.Mark{}, false
+}
+
 // Latest returns the highest mark that the pool holds for a lane.
 func (p *Pool) Latest(owner chain.Validator) chain.Mark {
 	if int(owner) >= len(p.lanes) || len(p.lanes[owner].subs) == 0 {

@@ -181,16 +181,8 @@ func (m *Mempool) TellDistances() {
 // gaps returns the sub-blocks beyond the included marks that have not arrived, although their owners
 // have sent them. It leaves out those that are too old for a block of this slot.
 func (x *exchange) gaps(included []chain.Mark, slot chain.Slot) (needs []spread.Need) {
-	for owner, p := range x.health.Others() {
-		latest := x.pool.Latest(owner)
-		if p.Live && x.peers[owner].lane.Mark.Compare(latest) > 0 {
-			latest = x.peers[owner].lane.Mark
-		}
-		for witness := range x.health.Living() { // they tell a proposer what they have, which may be news if the owner's link to us is slow
-			if ahead, told := x.peers[witness].holdings.ahead(owner, latest); told && ahead > 0 && ahead <= guessedSubBlocks {
-				latest.Number += uint64(ahead)
-			}
-		}
+	for owner := range x.health.Others() {
+		latest := x.latest(owner)
 		if x.pool.Received(owner, included[owner]).Compare(latest) < 0 {
 			for i, ref := range x.missing(owner, x.pool.Lapsed(owner, included[owner], slot), latest) {
 				needs = append(needs, spread.Need{Ref: ref, Holders: x.holders(ref), Rank: 1 + i})
@@ -198,6 +190,38 @@ func (x *exchange) gaps(included []chain.Mark, slot chain.Slot) (needs []spread.
 		}
 	}
 	return needs
+}
+
+// latest returns the highest mark that a lane is known to have sent.
+func (x *exchange) latest(owner chain.Validator) chain.Mark {
+	latest := x.pool.Latest(owner)
+	if x.health.Peers[owner].Live && x.peers[owner].lane.Mark.Compare(latest) > 0 {
+		latest = x.peers[owner].lane.Mark
+	}
+	for witness := range x.health.Living() { // they tell a proposer what they have, which may be news if the owner's link to us is slow
+		if ahead, told := x.peers[witness].holdings.ahead(owner, latest); told && ahead > 0 && ahead <= guessedSubBlocks {
+			latest.Number += uint64(ahead)
+		}
+	}
+	return latest
+}
+
+// dueBy returns the mark up to which a block of this slot may be the last chance of another lane.
+//
+// The owner's statuses wait in the same queue as its sub-blocks. So until it has told us of a later
+// last slot, all that others hold counts as due, up to the first sub-block that we can see is not.
+func (x *exchange) dueBy(owner chain.Validator, slot chain.Slot) chain.Mark {
+	p := &x.peers[owner]
+	if p.lane.lastSlot > slot {
+		return p.dueBy(slot)
+	}
+	if later, ok := x.pool.FirstOutlasting(owner, slot); ok {
+		return chain.Mark{Epoch: later.Epoch, Number: later.Number - 1}
+	}
+	if latest := x.latest(owner); latest.Compare(x.pool.Lapsed(owner, chain.Mark{}, slot)) > 0 && latest.Compare(p.lane.Mark) > 0 {
+		return latest
+	}
+	return p.dueBy(slot)
 }
 
 // holders returns the peers that are known to have a sub-block: its owner, and those that have told us so.

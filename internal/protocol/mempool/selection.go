@@ -105,7 +105,7 @@ func (m *Mempool) due(slot chain.Slot) iter.Seq2[chain.Ref, []chain.Mark] {
 	return func(yield func(chain.Ref, []chain.Mark) bool) {
 		for v, included := range m.log.Head().Marks {
 			owner := chain.Validator(v)
-			last := chain.Ref{Lane: owner, Mark: m.exchange.peers[v].dueBy(slot)}
+			last := chain.Ref{Lane: owner, Mark: m.exchange.dueBy(owner, slot)}
 			if owner == m.Self {
 				last.Mark = m.sent.dueBy(slot)
 			}
