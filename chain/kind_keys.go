@@ -144,12 +144,12 @@ func replaceKeyring(l Ledger, stored, ring *Keyring) {
 	for _, key := range stored.Listed {
 		if !slices.Contains(ring.Listed, key) {
 			l.Delete(GrantKey(ring.Account, key))
-			l.Delete(keyOrigin(ring.Account, key))
+			l.Delete(KeyOrigin(ring.Account, key))
 		}
 	}
 	for _, guardian := range [...]Guardian{stored.Guardian, stored.NextGuardian} {
 		if guardian != ring.Guardian && guardian != ring.NextGuardian {
-			l.Delete(guardianOrigin(ring.Account, guardian))
+			l.Delete(GuardianOrigin(ring.Account, guardian))
 		}
 	}
 	withoutHalts := ring.AfterHalts(-keysOf(l).halted(ring))

@@ -10,31 +10,41 @@ const OriginsTable Table = 10
 type origin struct {
 	// rank is above those of all that the keyring had then.
 	rank uint64
-	// sponsors end with the key that signed. Each was authorized by the one before it.
+	// sponsors end with the key that signed. Each descends from those before it.
 	sponsors []Address
 }
 
-func keyOrigin(account, key Address) RecordKey { return OriginsTable.Key(account[:], key[:]) }
+// KeyOrigin names the origin of one of an account's keys.
+func KeyOrigin(account, key Address) RecordKey { return OriginsTable.Key(account[:], key[:]) }
 
-func guardianOrigin(account Address, g Guardian) RecordKey {
+// GuardianOrigin names the origin of an account's guardian.
+func GuardianOrigin(account Address, g Guardian) RecordKey {
 	return OriginsTable.Key(account[:], g.append(nil))
 }
 
 // origins names the records of all that the keyring has.
 func (k *Keyring) origins() (names []RecordKey) {
 	for _, key := range k.Listed {
-		names = append(names, keyOrigin(k.Account, key))
+		names = append(names, KeyOrigin(k.Account, key))
 	}
-	return append(names, guardianOrigin(k.Account, k.Guardian), guardianOrigin(k.Account, k.NextGuardian))
+	return append(names, GuardianOrigin(k.Account, k.Guardian), GuardianOrigin(k.Account, k.NextGuardian))
 }
 
 func (s keys) origin(name RecordKey) (o origin) {
 	if record, found := s.Record(name); found {
-		d := NewDecoder(record.Value)
-		o.rank = d.Uint64()
-		o.sponsors = readAddresses(d)
+		o = readOrigin(record)
 	}
 	return o
+}
+
+func readOrigin(record Record) origin {
+	d := NewDecoder(record.Value)
+	return origin{d.Uint64(), readAddresses(d)}
+}
+
+// DescendsFrom reports whether a record of [OriginsTable] has a key among its sponsors.
+func DescendsFrom(record Record, key Address) bool {
+	return slices.Contains(readOrigin(record).sponsors, key)
 }
 
 // originOf ignores the record that a key had before a recovery made it the root.
@@ -42,16 +52,21 @@ func (s keys) originOf(ring *Keyring, key Address) origin {
 	if key == ring.Root {
 		return origin{}
 	}
-	return s.origin(keyOrigin(ring.Account, key))
+	return s.origin(KeyOrigin(ring.Account, key))
 }
 
-// sponsorsThrough returns the sponsors of what a key adds. Only an owner key sheds those that have left
-// the keyring. Any other could use that to escape a revocation, by replacing itself.
+// sponsorsThrough returns the sponsors of what a key adds, including those that have left the keyring.
+// If they are too many, an owner key sheds the latest of those, so that a thief's rotations push out only the thief's keys.
 func (s keys) sponsorsThrough(ring *Keyring, signer Address) []Address {
-	key, _ := s.find(ring, signer)
-	return append(slices.DeleteFunc(s.originOf(ring, signer).sponsors, func(sponsor Address) bool {
-		return sponsor == signer || key.IsOwner() && !ring.has(sponsor)
-	}), signer)
+	sponsors := append(slices.DeleteFunc(s.originOf(ring, signer).sponsors, func(sponsor Address) bool { return sponsor == signer }), signer)
+	if key, _ := s.find(ring, signer); key.IsOwner() && len(sponsors) > maxSponsors {
+		for i, sponsor := range slices.Backward(sponsors) {
+			if !ring.has(sponsor) {
+				return slices.Delete(sponsors, i, i+1)
+			}
+		}
+	}
+	return sponsors
 }
 
 // maxSponsors is as many as an owner key can pass on.
@@ -59,9 +74,9 @@ const maxSponsors = MaxKeys + 1
 
 // newOrigin returns the record for what a change adds, given the keyring before it.
 func (s keys) newOrigin(ring *Keyring, change *KeyChange, signer Address) Record {
-	name := keyOrigin(ring.Account, change.Key)
+	name := KeyOrigin(ring.Account, change.Key)
 	if change.Action == SetGuardian {
-		name = guardianOrigin(ring.Account, change.Guardian)
+		name = GuardianOrigin(ring.Account, change.Guardian)
 	}
 	var rank uint64
 	for _, other := range ring.origins() {
@@ -97,13 +112,16 @@ func (s keys) descendants(ring *Keyring, revoked, signer Address) (lost []Addres
 			lost = append(lost, listed)
 		}
 	}
-	return lost, manager.IsOwner() && goes(s.origin(guardianOrigin(ring.Account, ring.Guardian)))
+	return lost, manager.IsOwner() && goes(s.origin(GuardianOrigin(ring.Account, ring.Guardian)))
 }
 
 // revokeDescendants does no more than the signer could with changes of their own.
 func (s keys) revokeDescendants(ring *Keyring, revoked, signer Address) {
 	lost, guardian := s.descendants(ring, revoked, signer)
 	for _, key := range lost {
+		if s.deposesOwner(ring, &KeyChange{Action: RevokeKey, Key: key}) {
+			ring.cancelNextGuardian()
+		}
 		ring.remove(key)
 	}
 	if guardian && ring.NextGuardianDue == 0 {

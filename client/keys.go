@@ -86,7 +86,7 @@ func Mandate(payee chain.Address, budget chain.Amount, period chain.Period) chai
 	return chain.Grant{Rights: chain.MayPay, Budget: budget, Period: period, Payees: []chain.Address{payee}}
 }
 
-// ErrNoSuchKey means that the key to revoke was not among the account's: it has been revoked already, or another was meant.
+// ErrNoSuchKey means that the key to revoke was not among the account's, and that nothing went with it: it has been revoked already, or another was meant.
 var ErrNoSuchKey = errors.New("the account has no such key")
 
 // RevokeKey takes all authority from one of the manager's account's keys, which may be the first. Any key can revoke itself.
@@ -94,20 +94,55 @@ var ErrNoSuchKey = errors.New("the account has no such key")
 //
 // No authorization that was signed earlier can execute afterwards. That also holds if the error is [ErrNoSuchKey].
 func (c *Client) RevokeKey(ctx context.Context, manager Signer, key chain.Address, level chain.Level) (Receipt, error) {
-	own, _ := keyOf(manager)
-	had := key == own // A key that revokes itself may be one that cannot read.
-	if !had {
-		before, err := c.Keys(ReadAs(ctx, manager), manager.Account(), chain.Provisional)
-		if err != nil {
-			return Receipt{}, err
+	revoke := func() (Receipt, error) {
+		return c.changeKeys(ctx, manager, manager.Account(), chain.KeyChange{Action: chain.RevokeKey, Key: key}, level)
+	}
+	if own, _ := keyOf(manager); key == own { // It may be one that cannot read.
+		return revoke()
+	}
+	reading := ReadAs(ctx, manager)
+	before, err := c.Keys(reading, manager.Account(), chain.Provisional)
+	if err != nil {
+		return Receipt{}, err
+	} else if _, had := before.Find(key); had {
+		return revoke()
+	}
+	added, err := c.descendants(reading, &before, key)
+	if err != nil {
+		return Receipt{}, err
+	}
+	receipt, err := revoke()
+	if err != nil {
+		return receipt, err
+	}
+	if len(added) > 0 {
+		after, err := c.Keys(reading, manager.Account(), receipt.Level)
+		left := originsOf(&after)
+		if err != nil || slices.ContainsFunc(added, func(origin chain.Record) bool { return !slices.Contains(left, origin.Key) }) {
+			return receipt, nil //nolint:nilerr // The key was once the account's, and the revocation is made.
 		}
-		_, had = before.Find(key)
 	}
-	receipt, err := c.changeKeys(ctx, manager, manager.Account(), chain.KeyChange{Action: chain.RevokeKey, Key: key}, level)
-	if err == nil && !had {
-		err = fmt.Errorf("%w: %v was revoked earlier, or never authorized for %v", ErrNoSuchKey, key, manager.Account())
+	return receipt, fmt.Errorf("%w: %v was revoked earlier, or never authorized for %v", ErrNoSuchKey, key, manager.Account())
+}
+
+// descendants returns the origins of all that may go with a key.
+func (c *Client) descendants(ctx context.Context, keys *Keys, key chain.Address) ([]chain.Record, error) {
+	if !c.protocol().Rules().RevokesDescendants {
+		return nil, nil
 	}
-	return receipt, err
+	found, err := c.Records(ctx, chain.Provisional, originsOf(keys)...)
+	return slices.DeleteFunc(found.Records, func(origin chain.Record) bool { return !chain.DescendsFrom(origin, key) }), err
+}
+
+// originsOf leaves out a guardian whose end is already set.
+func originsOf(keys *Keys) (names []chain.RecordKey) {
+	for _, key := range keys.Listed {
+		names = append(names, chain.KeyOrigin(keys.Account, key))
+	}
+	if keys.Guardian != (chain.Guardian{}) && keys.NextGuardianDue == 0 {
+		names = append(names, chain.GuardianOrigin(keys.Account, keys.Guardian))
+	}
+	return names
 }
 
 // SetGuardian names an account that can stop the owner's at once, and give it a new key after the delay. The zero address removes the guardian.

@@ -160,6 +160,27 @@ func TestAnAuthorizationThatWasHeldBackCannotFollowARevocation(t *testing.T) {
 	})
 }
 
+func TestRevokingAnAbsentKeySucceedsOnlyIfSomethingGoesWithIt(t *testing.T) {
+	testKeys(t, func(_ *testing.T, f keysFixture) {
+		owns := chain.Grant{Rights: chain.AllRights}
+		phoneKey, phone := f.newKey(2)
+		for _, addsKey := range []bool{true, false} {
+			address, laptop := f.add(1, owns)
+			if addsKey {
+				f.gives(nil)(f.AuthorizeKey(f.ctx, laptop, phoneKey, owns, chain.Locked))
+			} else {
+				f.gives(nil)(f.SetGuardian(f.ctx, laptop, f.Address(1), time.Hour, chain.Locked))
+			}
+			f.gives(nil)(f.RevokeKey(f.ctx, laptop, address, chain.Locked))
+			if addsKey {
+				f.gives(client.ErrNoSuchKey)(f.RevokeKey(f.ctx, phone, address, chain.Locked))
+			}
+			f.gives(nil)(f.RevokeKey(f.ctx, f.owner, address, chain.Provisional))
+			f.gives(client.ErrNoSuchKey)(f.RevokeKey(f.ctx, f.owner, address, chain.Locked))
+		}
+	})
+}
+
 func TestAManagerCannotGiveMoreThanItHas(t *testing.T) {
 	testKeys(t, func(_ *testing.T, f keysFixture) {
 		own := chain.Grant{Rights: chain.MayPay | chain.MayManage, MaxPayment: 5, Payees: []chain.Address{f.Address(1)}, Expires: chain.ExpiryAt(time.Now().Add(time.Hour))}

@@ -24,10 +24,17 @@ func (ring *keyring) originThrough(signer wire.Bytes) (o lineage) {
 			o.rank = max(o.rank, other.rank)
 		}
 	}
+	departed := -1
 	for _, sponsor := range ring.origin(signer).sponsors {
-		if _, has := ring.keys[sponsor]; sponsor != signer && (has || !ring.keys[signer].isOwner()) {
+		if _, has := ring.keys[sponsor]; !has {
+			departed = len(o.sponsors)
+		}
+		if sponsor != signer {
 			o.sponsors = append(o.sponsors, sponsor)
 		}
+	}
+	if len(o.sponsors) == 65 && ring.keys[signer].isOwner() {
+		o.sponsors = slices.Delete(o.sponsors, departed, departed+1)
 	}
 	return lineage{o.rank + 1, append(o.sponsors, signer)}
 }
@@ -54,9 +61,15 @@ func (ring *keyring) revokeDescendants(revoked, by wire.Bytes, now uint64) {
 		sponsors := ring.origin(name).sponsors
 		return !stays(name) && !slices.ContainsFunc(sponsors[slices.Index(sponsors, revoked)+1:], stays)
 	}
+	lostOwner := false
 	maps.DeleteFunc(ring.keys, func(address wire.Bytes, key accountKey) bool {
-		return !key.isRoot && goes(address) && !signer.exceededBy(key.Grant)
+		lost := !key.isRoot && goes(address) && !signer.exceededBy(key.Grant)
+		lostOwner = lostOwner || lost && key.isOwner()
+		return lost
 	})
+	if lostOwner && ring.nextGuardian.due != 0 {
+		ring.nextGuardian, ring.recovery = pending{}, pending{}
+	}
 	if signer.isOwner() && ring.nextGuardian.due == 0 && goes(encodeGuardian(ring.guardian)) {
 		ring.guard(wire.KeyChange{Code: wire.SetGuardian}, now)
 	}

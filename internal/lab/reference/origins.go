@@ -41,7 +41,11 @@ func (r *keyring) changeOrigins(before *keyring, c *keyChange, rules chain.Rules
 		allowed = before.putOrigin(c.guardian.name(), c.signer, e)
 	case c.kind == "revoke_key" && c.address != c.signer:
 		signer := before.key(c.signer)
-		r.listed = slices.DeleteFunc(r.listed, func(a chain.Address) bool { return before.goes(string(a[:]), c) && signer.covers(before.key(a)) })
+		for _, a := range slices.Clone(r.listed) {
+			if before.goes(string(a[:]), c) && signer.covers(before.key(a)) {
+				r.changeKey(&keyChange{kind: "revoke_key", address: a}, signer, rules, e)
+			}
+		}
 		if signer.isOwner() && r.NextDue == 0 && before.goes(r.Guardian.name(), c) {
 			r.changeGuard(&keyChange{kind: "set_guardian"}, rules)
 		}
@@ -62,9 +66,12 @@ func (r *keyring) putOrigin(name string, signer chain.Address, e *Effect) bool {
 	}
 	var sponsors []chain.Address
 	_, inherited := r.origin(string(signer[:]))
-	for _, a := range inherited {
-		if a != signer && (r.key(a) != nil || !r.key(signer).isOwner()) {
-			sponsors = append(sponsors, a)
+	needsRoom := len(inherited) == 65 && !slices.Contains(inherited, signer) && r.key(signer).isOwner()
+	for _, a := range slices.Backward(inherited) {
+		if needsRoom && r.key(a) == nil {
+			needsRoom = false
+		} else if a != signer {
+			sponsors = slices.Insert(sponsors, 0, a)
 		}
 	}
 	e.Put(chain.Record{Key: r.originKey(name), Owner: r.account, Value: pack(highest+1, append(sponsors, signer))})

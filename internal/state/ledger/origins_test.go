@@ -99,6 +99,26 @@ func TestARevokedKeyTakesTheKeysThatItAddedWithIt(t *testing.T) {
 			k.authorize(accomplice, accomplice, asManager)
 			k.revoke(holder, phone)
 		}, []chain.Address{holder}},
+		"an owner key that has vanished, as has the next": {func(k *keyTale) {
+			k.authorize(holder, phone, asOwner)
+			k.authorize(phone, thief, asOwner)
+			k.revoke(phone, phone)
+			k.authorize(thief, thief, asOwner)
+			k.authorize(thief, accomplice, asPayer)
+			k.revoke(thief, thief)
+			k.revoke(holder, phone)
+		}, []chain.Address{holder}},
+		"a thief that replaces an owner key a hundred times": {func(k *keyTale) {
+			k.authorize(holder, phone, asOwner)
+			last := phone
+			for i := range byte(100) {
+				k.authorize(last, chain.Address{9, i}, asOwner)
+				k.revoke(last, last)
+				last = chain.Address{9, i}
+			}
+			k.authorize(last, thief, asPayer)
+			k.revoke(holder, phone)
+		}, []chain.Address{holder}},
 		"a spare key revokes the first": {func(k *keyTale) {
 			k.authorize(holder, newPhone, asOwner)
 			k.authorize(holder, thief, asOwner)
@@ -164,6 +184,45 @@ func TestARevokedKeyTakesTheGuardianThatItNamedWithIt(t *testing.T) {
 	k.change(bankers.Account, chain.KeyChange{Action: chain.StopAccount})
 	k.revoke(holder, phone)
 	expect("a revocation in a stop", bankers, now.Second()+9)
+}
+
+func TestAnOwnerKeyThatGoesWithAnotherLeavesNoNextGuardian(t *testing.T) {
+	k := newKeyTale(t)
+	k.nameGuardian(holder)
+	k.authorize(holder, phone, asOwner)
+	k.authorize(phone, thief, asOwner)
+	k.revoke(phone, phone)
+	k.change(bankers.Account, chain.KeyChange{Action: chain.StopAccount})
+	k.change(thief, chain.KeyChange{Action: chain.SetGuardian, Guardian: chain.Guardian{Account: accomplice, DelaySeconds: 1}})
+	k.revoke(holder, phone)
+	if ring := k.ring(); ring.Guardian != bankers || ring.NextGuardianDue != 0 {
+		t.Errorf("the keyring is %+v", ring)
+	}
+}
+
+func TestALongLineOfOwnerKeysAgreesWithTheModel(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		w, last := newTwins(opening(2), 0, 0, 0), chain.Address{}
+		sign := func(change chain.KeyChange) {
+			m := w.next(1)
+			m.version = chain.LatestProtocol
+			change.Version = m.keyring(holder).Version
+			terms, err := chain.Purchase{Payer: holder, Payee: holder, Expiry: m.slot.Second() + 10, Salt: chain.Salt{1}}.WithKeyChange(change)
+			if err != nil {
+				t.Fatal(err)
+			}
+			w.run(t, m, 1, func() chain.Payment { return chain.Payment{Purchase: terms, Signer: last, ID: terms.ID(chain.Hash{})} })
+			w.finalizeAt(1)
+		}
+		for i := range byte(70) {
+			sign(chain.KeyChange{Action: chain.AuthorizeKey, Key: chain.Address{9, i}, Grant: asOwner})
+			if i > 0 && (i%2 == 0 || rapid.Bool().Draw(t, "leaves")) {
+				sign(chain.KeyChange{Action: chain.RevokeKey, Key: last})
+			}
+			last = chain.Address{9, i}
+		}
+		w.compareRoots(t)
+	})
 }
 
 func TestOnlyOwnerKeysCanReplaceEachOtherWithoutEnd(t *testing.T) {

@@ -213,7 +213,7 @@ export class DeniedError extends KestrelError {
   }
 }
 
-/** The key to revoke was not among the account's. */
+/** The key to revoke was not among the account's, and nothing went with it. */
 export class NoSuchKeyError extends KestrelError {
   override name = "NoSuchKeyError";
   override message = "the account has no such key: it was revoked earlier, or never authorized";

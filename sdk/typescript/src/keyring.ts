@@ -3,12 +3,16 @@
 import type { Address, Amount, Hex } from "./api.js";
 import { bytes20, fromHex } from "./bytes.js";
 import { type Grant, readAddresses, readGrant } from "./grant.js";
-import { type Guardian, readGuardian } from "./kind-keys.js";
+import { type Guardian, encodeGuardian, readGuardian } from "./kind-keys.js";
 import { Fields } from "./parts.js";
 import { recordKey } from "./records.js";
 
 export const keyringKey = (account: Address): Hex => recordKey(8, bytes20(account));
 export const grantKey = (account: Address, key: Address): Hex => recordKey(9, bytes20(account), bytes20(key));
+/** From version 4, this record says through which keys a key or a guardian was added. */
+export const originKey = (account: Address, of: Address | Guardian): Hex =>
+  recordKey(10, bytes20(account), typeof of === "string" ? bytes20(of) : encodeGuardian(of));
+export const readSponsors = (origin: Hex): Address[] => readAddresses(new Fields(fromHex(origin).slice(8)));
 /** From version 4, this record counts the seconds without a block, which a keyring's times leave out. */
 export const haltsKey = (): Hex => recordKey(11);
 

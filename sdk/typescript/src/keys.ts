@@ -9,8 +9,10 @@ import {
   grantKey,
   haltsKey,
   keyringKey,
+  originKey,
   readAccountKey,
   readKeyring,
+  readSponsors,
 } from "./keyring.js";
 import { type KeyChange, keyChangeDetails } from "./kind-keys.js";
 import { parseAddress } from "./money.js";
@@ -39,7 +41,7 @@ interface Chain {
 }
 
 /** Makes a read of an account with a key. */
-type ReadAs = (key: Signer, account: Hex, read: () => Promise<AccountKeys>) => Promise<AccountKeys>;
+type ReadAs = <T>(key: Signer, account: Hex, read: () => Promise<T>) => Promise<T>;
 
 /**
  * Is `Client.keys`. A key is named by its address: see `addressOf`. An account can change its keys once it has
@@ -99,13 +101,19 @@ export class Keys {
   async revoke(manager: Signer, key: string, options: LevelOptions = {}): Promise<ProvenReceipt> {
     const { signal } = checkMembers(options, LEVEL_OPTIONS);
     const [account, address] = [accountOf(manager), parseAddress(key)];
-    // A key that revokes itself may be one that cannot read.
-    const existed =
-      address === keyAddress(manager) ||
-      (await this.#latest(manager, account, signal)).keys.some(({ key }) => key === address);
-    const receipt = await this.#change(manager, account, { action: "revoke_key", key: address }, options);
-    if (!existed) throw new NoSuchKeyError();
-    return receipt;
+    const revoke = () => this.#change(manager, account, { action: "revoke_key", key: address }, options);
+    if (address === keyAddress(manager)) return revoke(); // It may be one that cannot read.
+    const before = await this.#latest(manager, account, signal);
+    if (before.keys.some(({ key }) => key === address)) return revoke();
+    const added = await this.#readAs(manager, account, () => this.#descendants(before, address, signal));
+    const receipt = await revoke();
+    if (added.length > 0) {
+      const after = this.#readAs(manager, account, () => this.list(account, { level: receipt.level, signal }));
+      // Even if that fails, the key was once the account's, and the revocation is made.
+      const left = await after.then(originsOf, (): Hex[] => []);
+      if (added.some((origin) => !left.includes(origin))) return receipt;
+    }
+    throw new NoSuchKeyError();
   }
 
   /** Names the owner's guardian, or with null removes it. While the account is stopped, that waits for the old guardian's delay. */
@@ -151,6 +159,14 @@ export class Keys {
     if (!(ring.recovery_due ?? ring.next_guardian_due) || this.#chain.network.committees.at(-1)!.protocol < 4) return 0;
     const { records } = await this.#chain.records([haltsKey()], { level: "provisional", signal });
     return Number(records[0]?.value ?? 0);
+  }
+
+  /** Names the origins of all that may go with a key. */
+  async #descendants(keys: AccountKeys, sponsor: Hex, signal: AbortSignal | undefined): Promise<Hex[]> {
+    const names = originsOf(keys);
+    if (names.length === 0 || this.#chain.network.committees.at(-1)!.protocol < 4) return [];
+    const { records } = await this.#chain.records(names, { level: "provisional", signal });
+    return records.filter(({ value }) => readSponsors(value).includes(sponsor)).map(({ key }) => key);
   }
 
   #latest(signer: Signer, account: Hex, signal: AbortSignal | undefined): Promise<AccountKeys> {
@@ -217,6 +233,12 @@ export class Keys {
 function onlyAddsOthers(before: AccountKeys, after: AccountKeys, own: Hex | undefined): boolean {
   const added = after.keys.filter(({ key }) => key !== own && !before.keys.some((had) => had.key === key));
   return after.version === before.version + added.length;
+}
+
+/** Leaves out a guardian whose end is already set. */
+function originsOf({ account, keys, root, guardian, next_guardian_due }: AccountKeys): Hex[] {
+  const listed = keys.filter(({ key }) => key !== root).map(({ key }) => originKey(account, key));
+  return guardian && !next_guardian_due ? [...listed, originKey(account, guardian)] : listed;
 }
 
 /** What a removal names in place of the version, so that it hits no later guardian, and the present one cannot fend it off. */

@@ -52,7 +52,7 @@ export function readGuardian(fields: Fields): Guardian | undefined {
   return guardian.delay_seconds > 0 ? guardian : undefined;
 }
 
-function encodeGuardian(guardian: Guardian | undefined): Uint8Array {
+export function encodeGuardian(guardian: Guardian | undefined): Uint8Array {
   return guardian ? join(bytes20(guardian.account), u32(guardian.delay_seconds)) : new Uint8Array(24);
 }
 

@@ -75,6 +75,23 @@ test("a tap whose connection breaks while it opens is undecided, and has paid", 
   assert.equal((await till.waitForRequest(request)).payer, devnet.key(0).address);
 });
 
+test("revoking an absent key succeeds only if something goes with it", patient, async (t) => {
+  const [client, locked] = [await connect(t), { level: "locked" } as const];
+  const [owner, laptop, phone] = [sdk.Key.generate(), sdk.Key.generate(), sdk.Key.generate()];
+  const as = (key: sdk.Signer) => sdk.onBehalfOf(owner.address, key);
+  const owns = { rights: sdk.ALL_RIGHTS };
+  await client.pay(devnet.key(0), client.prepare(order(owner.address, 5n)), locked);
+  for (const addsKey of [true, false]) {
+    await client.keys.authorize(owner, laptop.address, owns, locked);
+    if (addsKey) await client.keys.authorize(as(laptop), phone.address, owns, locked);
+    else await client.keys.setGuardian(as(laptop), { account: phone.address, delay_seconds: 60 }, locked);
+    await client.keys.revoke(as(laptop), laptop.address, locked);
+    if (addsKey) await assert.rejects(client.keys.revoke(as(phone), laptop.address, locked), sdk.NoSuchKeyError);
+    await client.keys.revoke(owner, laptop.address, { level: "provisional" });
+    await assert.rejects(client.keys.revoke(owner, laptop.address, locked), sdk.NoSuchKeyError);
+  }
+});
+
 test("a mandate is held to its budget, and a guardian recovers the account", patient, async (t) => {
   const [client, locked] = [await connect(t), { level: "locked" } as const];
   const [owner, gym, fresh, guardian] = [
