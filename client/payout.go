@@ -135,26 +135,24 @@ func (r *payoutRun) payAll(ctx context.Context) error {
 	open := newRowWindow(mayPrompt(r.key))
 	for i := range r.Rows {
 		if r.results[i].State == RowUnpaid && open.enter(sending) && wait.For(sending, pace.Reserve().Delay()) {
-			rows.Go(func() error {
-				began := time.Now()
-				err := r.payRow(ctx, i)
-				if err == nil {
-					open.leave(time.Since(began))
-				}
-				return err
-			})
+			rows.Go(func() error { return r.payRow(ctx, sending, open, i) })
 		}
 	}
 	return cmp.Or(rows.Wait(), ctx.Err())
 }
 
-func (r *payoutRun) payRow(ctx context.Context, i int) (err error) {
-	for range rowAttempts {
-		if err = r.attemptRow(ctx, i); !errors.Is(err, ErrExpired) {
-			break
+// payRow has a row that has expired queue for the window again, which has then narrowed.
+func (r *payoutRun) payRow(ctx, sending context.Context, open *rowWindow, i int) error {
+	for attempts := 1; ; attempts++ {
+		began := time.Now()
+		err := r.attemptRow(ctx, i)
+		if err != nil && (!errors.Is(err, ErrExpired) || attempts == rowAttempts) {
+			return err
+		}
+		if open.leave(time.Since(began)); err == nil || !open.enter(sending) {
+			return err
 		}
 	}
-	return err
 }
 
 func (r *payoutRun) attemptRow(ctx context.Context, i int) error {

@@ -13,7 +13,7 @@ import (
 	"kestrel/internal/node/rpc"
 )
 
-// A keyService makes as many signatures at a time as its queue holds.
+// A keyService makes as many signatures at a time as its queue holds. Those that it counts below zero take no time.
 type keyService struct {
 	client.Signer
 	takes time.Duration
@@ -23,7 +23,9 @@ type keyService struct {
 
 func (d *keyService) SignPayment(payment *chain.Payment) error {
 	d.queue <- struct{}{}
-	time.Sleep(d.takes)
+	if d.made.Load() >= 0 {
+		time.Sleep(d.takes)
+	}
 	<-d.queue
 	d.made.Add(1)
 	return d.Signer.SignPayment(payment)
@@ -43,6 +45,15 @@ func TestAPayoutKeepsPaceWithItsSigner(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAPayoutOutlastsItsSignersSlowingDown(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := startForgetful(t, 1000, rpc.Limits{})
+		key := &keyService{Signer: f.AccountKeys[0], takes: 50 * time.Millisecond, queue: make(chan struct{}, 1)}
+		key.made.Store(-600)
+		must(t, errorOf(f.PayOut(f.ctx, key, client.Payout{ID: "May", Rows: slices.Repeat(payroll().Rows[:1], 1600)})))
+	})
 }
 
 func TestRowsThatARivalPaidWithTheWholeBudgetAreNotCalledUnpaid(t *testing.T) {

@@ -46,8 +46,7 @@ func (e *RequestPaidError) Unwrap() error { return ErrDeclined }
 //
 // Each error speaks of the request, and not only of this call's attempt. So an [UndecidedError] has no id: call PayRequest or [Client.AwaitRequest] again.
 //
-// An attempt that an earlier call left undecided may still be on its way, so a no is returned only once all such are settled.
-// At a link that can take up to 23 s, if the signer may prompt or the link takes a tip.
+// An attempt that an earlier call left undecided may still be on its way. So at a link, a no is returned only after about 23 s, when all such have expired.
 // If the context ends first, or the request is a brief one that takes a tip, a decline is Unsettled: see [DeclinedError].
 //
 // A reusable request is different: each call is a new payment. Save the purchase that OnAttempt is given, and after a crash
@@ -57,7 +56,7 @@ func (c *Client) PayRequest(ctx context.Context, key Signer, request chain.Reque
 	if err := checkLevel(options.Level); err != nil {
 		return Receipt{}, err
 	}
-	r := &requestPayment{Client: c, PayOptions: options, key: key, request: request}
+	r := &requestPayment{Client: c, PayOptions: options, key: key, request: request, calledAt: uptime()}
 	receipt, err := r.run(ctx)
 	if undecided, ok := errors.AsType[*UndecidedError](err); ok {
 		err = undecidedAttempt(request, undecided.ID, undecided.Cause)
@@ -88,100 +87,60 @@ type requestPayment struct {
 	began time.Time
 	// skipped is the seq of an earlier call's decline, if the request has not been asked about since that was found.
 	skipped uint64
-	// expiry is that of the attempts at a link that the call is counting through.
-	expiry chain.Expiry
-	// signedLate says that the latest attempt's time was up when its signature came.
-	signedLate bool
+	// calledAt is an uptime.
+	calledAt time.Duration
+	// signingTook is the time for the latest attempt's signature, and moreTime what a link's attempt gets beyond the usual.
+	signingTook, moreTime time.Duration
 }
 
 func (r *requestPayment) run(ctx context.Context) (Receipt, error) {
 	if r.parents.of(r.request.ChainID) != nil {
 		return r.inEndedChain(ctx)
 	}
-	if err := r.checkRequest(r.request); err != nil {
-		return Receipt{}, err
-	} else if _, err := r.Time(ctx); err != nil {
-		return Receipt{}, err
-	} else if _, err := r.nextAttempt(0); err != nil {
-		return Receipt{}, err
-	}
 	if r.request.IsLasting() { // Asking first spares the payer a signature and a decline.
+		if _, err := r.nextAttempt(ctx, 0); err != nil {
+			return Receipt{}, err
+		}
 		if receipt, err := r.verdict(ctx, r.openAt(0)); !errors.Is(err, errStillOpen) {
 			return receipt, err
 		}
 	}
-	for prompts := 1; ; prompts++ {
-		r.begin(ctx)
-		receipt, err := r.pay(ctx, 0)
-		if no, open := errors.AsType[openNo](err); !open {
-			return receipt, err
-		} else if !r.signedLate || !r.request.IsLasting() || prompts == mostPrompts {
-			return r.settle(ctx, no.error)
-		}
+	receipt, err := r.pay(ctx, 0)
+	if no, ok := errors.AsType[openNo](err); ok && errors.Is(no.error, ErrExpired) && r.request.IsLasting() && r.signingTook > linkAttemptLifetime-time.Second {
+		r.moreTime = min(r.signingTook+chain.DefaultLifetime, longestPrompt) - linkAttemptLifetime
+		receipt, err = r.pay(ctx, 0)
 	}
+	if no, ok := errors.AsType[openNo](err); ok {
+		return r.settle(ctx, no.error)
+	}
+	return receipt, err
 }
 
 // An openNo is an attempt's decline or expiry that leaves the request open.
 type openNo struct{ error }
 
-// Attempts at a link with a fixed amount expire at set times, so that a later call can take them up as it does at a brief request.
 const (
-	// linkAttemptLifetime is the least time that a person has to sign. It is also the longest that a call
-	// must wait for attempts that it cannot take up, which has to fit the usual timeout of 30 s.
+	// linkAttemptLifetime is the longest that an attempt at a link lives once it is sent. It leaves a person time to sign,
+	// and lets a call outwait all earlier attempts within the usual timeout of 30 s.
 	linkAttemptLifetime = 20 * time.Second
-	// The set times begin firstLinkExpiry seconds after the link was made, and are linkPeriod seconds apart.
-	firstLinkExpiry, linkPeriod chain.Expiry = 50, 35
+	longestPrompt       = 55 * time.Second
 	// clockError is how far two clients' ideas of the chain's time may differ.
 	clockError = time.Second
-	// mostPrompts is how often one call asks a signer that is too slow for its attempt at a link.
-	mostPrompts = 3
 )
 
-func hasSetTimes(request chain.Request) bool { return request.IsLasting() && !request.Open }
-
-// linkExpiries returns the set time for an attempt that is made now, and the one before, which is zero if there is none.
-func linkExpiries(link chain.Request, now time.Time) (current, previous chain.Expiry) {
-	current = link.Since + firstLinkExpiry
-	if least := min(chain.ExpiryAt(now.Add(linkAttemptLifetime)), link.Expiry); least > current {
-		previous = current + (least-current-1)/linkPeriod*linkPeriod
-		current = previous + linkPeriod
-	}
-	return min(current, link.Expiry), previous
-}
-
-// begin notes the time of the first attempt. A signer that may prompt takes up only one set time, so it
-// takes the latest that an earlier call's clock may have chosen.
-func (r *requestPayment) begin(ctx context.Context) {
-	if r.began, _ = r.nodes.clock.now(); !hasSetTimes(r.request) {
-		return
-	}
-	r.expiry, _ = linkExpiries(r.request, r.began)
-	if next, _ := linkExpiries(r.request, r.began.Add(clockError)); next != r.expiry && mayPrompt(r.key) {
-		r.expiry = next
-		wait.For(ctx, clockError) // A later call must reckon with that time too.
-	}
-}
-
-// settle says what an attempt's no means for an open request.
+// settle says what an attempt's no means for an open request. Only a brief one with a fixed amount has no attempts but those that the call has taken up.
 func (r *requestPayment) settle(ctx context.Context, no error) (Receipt, error) {
-	receipt, left, err := r.takeUpOthers(ctx)
-	if !errors.Is(err, errStillOpen) {
-		return receipt, err
-	}
 	decline, declined := errors.AsType[*DeclinedError](no)
 	if declined && r.OnDeclined != nil {
 		r.OnDeclined(decline.Receipt)
 	}
-	switch {
-	case declined && decline.Receipt.Proof.Headers[0].Slot > left.LastSlot():
-		decline.Unsettled = r.request.Open && !r.request.IsLasting()
+	if !r.request.IsLasting() {
+		if declined {
+			decline.Unsettled = r.request.Open
+		}
 		return Receipt{}, no
-	case !r.request.IsLasting():
-		return Receipt{}, no
-	case !declined:
-		left = max(left, r.expiry)
 	}
-	receipt, err = r.outwait(ctx, left)
+	receipt, err := r.outwait(ctx, chain.ExpiryAt(r.began.Add(linkAttemptLifetime+clockError)))
 	if _, undecided := errors.AsType[*UndecidedError](err); undecided && declined && ctx.Err() != nil {
 		decline.Unsettled = true
 	} else if !errors.Is(err, errStillOpen) && !errors.Is(err, ErrExpired) {
@@ -190,39 +149,13 @@ func (r *requestPayment) settle(ctx context.Context, no error) (Receipt, error) 
 	return Receipt{}, no
 }
 
-// takeUpOthers settles the attempts that earlier calls may have made for a link's other set times, if that prompts nobody.
-// With errStillOpen it returns the latest expiry of those that are left.
-func (r *requestPayment) takeUpOthers(ctx context.Context) (_ Receipt, left chain.Expiry, _ error) {
-	if !r.request.IsLasting() {
-		return Receipt{}, 0, errStillOpen
-	} else if r.request.Open {
-		return Receipt{}, chain.ExpiryAt(r.began.Add(linkAttemptLifetime + clockError)), errStillOpen
-	}
-	own := r.expiry
-	latest, previous := linkExpiries(r.request, r.began.Add(clockError))
-	for _, r.expiry = range []chain.Expiry{previous, latest} {
-		if now, _ := r.nodes.clock.now(); r.expiry == own {
-			continue
-		} else if !mayPrompt(r.key) && now.Add(clockError).Before(r.expiry.Time()) {
-			receipt, err := r.pay(ctx, 0)
-			if no, open := errors.AsType[openNo](err); open && errors.Is(no.error, ErrDeclined) {
-				continue
-			} else if !open && !isDenied(err) {
-				return receipt, 0, err
-			}
-		}
-		left = r.expiry
-	}
-	r.expiry = own
-	return Receipt{}, left, errStillOpen
-}
-
 // outwait returns the verdict once the request has one, or no purchase with the expiry can execute.
+// A node may have told too early a time, so the device's clock must agree.
 func (r *requestPayment) outwait(ctx context.Context, expiry chain.Expiry) (Receipt, error) {
 	for {
 		wait.For(ctx, time.Second)
 		q := requestQuestion{openAt: r.openAt(0)}
-		if now, _ := r.nodes.clock.now(); now.After(expiry.Time().Add(chain.SlotDuration)) {
+		if now, _ := r.nodes.clock.now(); now.After(expiry.Time().Add(chain.SlotDuration)) && uptime()-r.calledAt > linkAttemptLifetime+clockError {
 			seq, err := r.nodes.seqPast(ctx, expiry, r.Level)
 			q = requestQuestion{openAt: r.openAt(seq), seconded: err == nil}
 		}
@@ -232,19 +165,18 @@ func (r *requestPayment) outwait(ctx context.Context, expiry chain.Expiry) (Rece
 	}
 }
 
-func (r *requestPayment) nextAttempt(retry uint32) (Purchase, error) {
+func (r *requestPayment) nextAttempt(ctx context.Context, retry uint32) (Purchase, error) {
 	lifetime := lifetimeFor(r.key)
 	if r.request.IsLasting() {
-		lifetime = min(lifetime, linkAttemptLifetime)
+		lifetime = min(lifetime, linkAttemptLifetime) + r.moreTime
 	}
-	now, _ := r.nodes.clock.now()
-	return attemptAt(now, r.request, chain.Attempt{Payer: r.key.Account(), Extra: r.Extra, Retry: retry, Expiry: r.expiry}, lifetime)
+	return r.attempt(ctx, r.request, chain.Attempt{Payer: r.key.Account(), Extra: r.Extra, Retry: retry}, lifetime)
 }
 
 // lookUp returns the receipt of an attempt that an earlier call has made, if a node shows one promptly. It is only
 // worth a round trip if signing may prompt a person, or an earlier call is known of.
 func (r *requestPayment) lookUp(ctx context.Context, id chain.ID, retries uint32) (receipt Receipt) {
-	if !r.guards(r.request) || r.request.IsLasting() && r.request.Open || r.request.IsReusable() || retries == 0 && (!mayPrompt(r.key) || r.nodes.config.ahead != nil) {
+	if !r.guards(r.request) || r.request.IsLasting() || r.request.IsReusable() || retries == 0 && (!mayPrompt(r.key) || r.nodes.config.ahead != nil) {
 		return Receipt{}
 	}
 	limit := r.nodes.config.Patience
@@ -268,9 +200,12 @@ func (r *requestPayment) lookUp(ctx context.Context, id chain.ID, retries uint32
 
 // pay makes one attempt. It passes a no on only once the verdict on the request agrees.
 func (r *requestPayment) pay(ctx context.Context, retry uint32) (Receipt, error) {
-	purchase, err := r.nextAttempt(retry)
+	purchase, err := r.nextAttempt(ctx, retry)
 	if err != nil {
 		return Receipt{}, err
+	}
+	if retry == 0 {
+		r.began, _ = r.nodes.clock.now()
 	}
 	earlier := r.lookUp(ctx, purchase.ID(), retry)
 	if earlier.Outcome == chain.Declined && earlier.Reason != chain.AlreadyPaid && earlier.Level >= chain.Locked {
@@ -287,11 +222,14 @@ func (r *requestPayment) pay(ctx context.Context, retry uint32) (Receipt, error)
 	}
 	p := r.paying(r.key, purchase)
 	p.executed, p.restart = earlier.Level, r.known.lastRestart()
+	if now, _ := r.nodes.clock.now(); r.moreTime > 0 { // The link's own end may leave less time.
+		p.notBefore = uptime() + min(r.moreTime, purchase.Expiry.Time().Sub(now)-linkAttemptLifetime)
+	}
 	receipt, no := r.follow(ctx, p)
+	r.signingTook = p.signingTook
 	if !hasAttempts(r.request) || !SafeToPayAfresh(no) && !isDenied(no) {
 		return receipt, no
 	}
-	r.signedLate = p.signedLate && errors.Is(no, ErrExpired)
 	openAt := r.openAt(p.refusedAt)
 	decline, declined := errors.AsType[*DeclinedError](no)
 	if declined && decline.Receipt.Reason == chain.AlreadyPaid {
@@ -388,15 +326,8 @@ func (c *Client) PurchaseFor(ctx context.Context, request chain.Request, payer c
 		terms, err := request.Attempt(chain.Attempt{Payer: payer})
 		return Purchase{ChainID: request.ChainID, Purchase: terms}, err
 	}
-	if err := c.checkRequest(request); err != nil {
-		return Purchase{}, err
-	}
-	now, err := c.Time(ctx)
-	if err != nil {
-		return Purchase{}, err
-	}
 	for a := (chain.Attempt{Payer: payer}); ; a.Retry++ {
-		if purchase, err := attemptAt(now, request, a, chain.DefaultLifetime); err != nil || !c.guards(request) || !c.nodes.declines.has(purchase.ID()) {
+		if purchase, err := c.attempt(ctx, request, a, chain.DefaultLifetime); err != nil || !c.guards(request) || !c.nodes.declines.has(purchase.ID()) {
 			return purchase, err
 		}
 	}
@@ -405,15 +336,20 @@ func (c *Client) PurchaseFor(ctx context.Context, request chain.Request, payer c
 // clockTolerance is how far a shop's idea of the chain's time may be ahead of a wallet's.
 const clockTolerance = 10 * time.Second
 
-// attemptAt fills in what the request leaves to the wallet.
-func attemptAt(now time.Time, request chain.Request, a chain.Attempt, lifetime time.Duration) (Purchase, error) {
+// attempt fills in what the request leaves to the wallet.
+func (c *Client) attempt(ctx context.Context, request chain.Request, a chain.Attempt, lifetime time.Duration) (Purchase, error) {
+	if err := c.checkRequest(request); err != nil {
+		return Purchase{}, err
+	}
 	if request.Amount == 0 && a.Extra == 0 {
 		return Purchase{}, errors.New("the request leaves the amount to the payer, who has given none")
 	}
-	if a.Expiry == 0 {
-		if a.Expiry, a.Salt = chain.ExpiryAt(now.Add(lifetime)), newSalt(); request.IsLasting() {
-			a.Expiry, a.Retry = min(max(a.Expiry, request.Since), request.Expiry), newRetry()
-		}
+	now, err := c.Time(ctx)
+	if err != nil {
+		return Purchase{}, err
+	}
+	if a.Expiry, a.Salt = chain.ExpiryAt(now.Add(lifetime)), newSalt(); request.IsLasting() {
+		a.Expiry, a.Retry = min(max(a.Expiry, request.Since), request.Expiry), newRetry()
 	}
 	terms, err := request.Attempt(a)
 	if err != nil {

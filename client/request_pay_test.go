@@ -297,69 +297,60 @@ func TestAPersonHasTimeToSignForALinkOrAPrintedCode(t *testing.T) {
 	})
 }
 
-// forEachAge runs a test with a link of every age at which its attempts' expiries differ.
-func forEachAge(t *testing.T, amount chain.Amount, test func(*testing.T, *fixture, chain.Request)) {
-	for _, ms := range []time.Duration{0, 20_000, 28_500, 29_500, 30_500, 31_500, 40_000, 48_500, 49_500, 50_500, 60_000, 66_000} {
-		memnet.Run(t, (ms * time.Millisecond).String(), func(t *testing.T) {
-			f := startForgetful(t, 1000, rpc.Limits{})
-			link := f.sell(client.Sale{Amount: amount, Lifetime: day})
-			time.Sleep(ms * time.Millisecond)
-			ctx, cancel := context.WithTimeout(t.Context(), 100*time.Second)
-			defer cancel()
-			f.ctx = ctx
-			test(t, f, link)
-		})
-	}
-}
-
 func TestASlowPromptPaysALink(t *testing.T) {
-	forEachAge(t, 10, func(t *testing.T, f *fixture, link chain.Request) {
-		_, err := f.PayRequest(f.ctx, hesitantSigner{hesitantSigner{f.AccountKeys[0]}}, link, client.PayOptions{})
-		must(t, err)
-		equal(t, f.has(cafe), 10)
-	})
-}
-
-func TestKnownIssueAPromptAtALinkWithATipMustEndWithinTwentySeconds(t *testing.T) {
-	var err error
 	memnet.Test(t, func(t *testing.T) {
 		f := startForgetful(t, 1000, rpc.Limits{})
 		twiceAsSlow := hesitantSigner{hesitantSigner{f.AccountKeys[0]}}
-		_, err = f.PayRequest(f.ctx, twiceAsSlow, f.sell(client.Sale{Amount: 10, Open: true, Lifetime: day}), client.PayOptions{})
+		must(t, errorOf(f.PayRequest(f.ctx, twiceAsSlow, f.sell(client.Sale{Amount: 10, Lifetime: day}), client.PayOptions{})))
 	})
-	knownissue.Expect(t, "each attempt expires", errors.Is(err, client.ErrExpired))
 }
 
-func TestALinksDeclineComesAtOnceForAKeyInMemory(t *testing.T) {
-	forEachAge(t, chaintest.Funds+1, func(t *testing.T, f *fixture, link chain.Request) {
-		for range 2 {
-			began := time.Now()
-			if _, err := f.payRequest(0, link, 0); !client.SafeToPayAfresh(err) || time.Since(began) > 4*time.Second {
-				t.Fatalf("got %v after %v", err, time.Since(began))
-			}
-		}
-		f.topUp()
-		_, err := f.payRequest(0, link, 0)
+// A distractedSigner is slow only the first time.
+type distractedSigner struct {
+	client.Signer
+	once *sync.Once
+}
+
+func (s distractedSigner) SignPayment(payment *chain.Payment) error {
+	s.once.Do(func() { time.Sleep(40 * time.Second) })
+	return s.Signer.SignPayment(payment)
+}
+
+func TestASecondPromptsAttemptIsSentOnlyNearItsExpiry(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := startForgetful(t, 1000, rpc.Limits{})
+		paid, err := f.PayRequest(f.ctx, distractedSigner{f.AccountKeys[0], new(sync.Once)}, f.sell(client.Sale{Amount: 10, Lifetime: day}), client.PayOptions{})
 		must(t, err)
+		equal(t, time.Until(paid.Expiry.Time()) < 21*time.Second, true)
 	})
 }
 
-func TestNoEarlierAttemptPaysALinkAfterASafeDecline(t *testing.T) {
-	for _, prompts := range []bool{false, true} {
-		forEachAge(t, chaintest.Funds+1, func(t *testing.T, f *fixture, link chain.Request) {
-			earlier, key := f.heldUp(link, 0), client.Signer(f.AccountKeys[0])
-			if time.Sleep(time.Second); prompts {
-				key = promptCounter{key, new(sync.Map)}
+func TestANodesEarlyTimeDoesNotShortenALinksDecline(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := startForgetful(t, 1000, rpc.Limits{})
+		link, began := f.sell(client.Sale{Amount: chaintest.Funds + 1, Lifetime: day}), time.Now()
+		earlier := f.heldUp(link, 0)
+		f.connectTo(f.altering(api.MethodStatus, func(result any) any {
+			if time.Since(began) < time.Second {
+				result.(map[string]any)["slot"] = chain.SlotAt(time.Now().Add(-15 * time.Second))
 			}
-			ctx, cancel := context.WithTimeout(f.ctx, 25*time.Second)
-			defer cancel()
-			_, err := f.PayRequest(ctx, key, link, client.PayOptions{})
-			equal(t, client.SafeToPayAfresh(err), true)
-			f.topUp()
-			_, err = f.pay(earlier, chain.Final)
-			equal(t, client.SafeToPayAfresh(err), true)
-		})
-	}
+			return result
+		}), f.Nodes[0].URL)
+		time.AfterFunc(4*time.Second, func() { _, _ = f.Time(f.ctx) })
+		equal(t, client.SafeToPayAfresh(errorOf(f.PayRequest(f.ctx, promptCounter{f.AccountKeys[0], new(sync.Map)}, link, client.PayOptions{}))), true)
+		equal(t, time.Now().After(earlier.Expiry.Time()), true)
+	})
+}
+
+func TestKnownIssueALinksDeclineTakesOverTwentySeconds(t *testing.T) {
+	var took time.Duration
+	memnet.Test(t, func(t *testing.T) {
+		f := startForgetful(t, 1000, rpc.Limits{})
+		began := time.Now()
+		_, _ = f.payRequest(0, f.sell(client.Sale{Amount: chaintest.Funds + 1, Lifetime: day}), 0)
+		took = time.Since(began)
+	})
+	knownissue.Expect(t, "the decline is held back", took > 20*time.Second)
 }
 
 // attemptsAroundACrash has a poor payer try a request three times, each with a new client. The second call ends as it sends.
@@ -401,8 +392,8 @@ func (f *fixture) heldUp(request chain.Request, tip chain.Amount) (attempt clien
 func TestALinksDeclineOutwaitsAnEarlierAttempt(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		f := startForgetful(t, 1000, rpc.Limits{})
-		link := f.sell(client.Sale{Amount: chaintest.Funds + 1, Open: true, Lifetime: day})
-		earlier := f.heldUp(link, 1)
+		link := f.sell(client.Sale{Amount: chaintest.Funds + 1, Lifetime: day})
+		earlier := f.heldUp(link, 0)
 		var late sync.WaitGroup
 		late.Go(func() {
 			time.Sleep(time.Until(earlier.Expiry.Time()) - 2*time.Second)
@@ -424,11 +415,10 @@ func TestADeclineIsSafeOnlyOnceNoEarlierAttemptCanPay(t *testing.T) {
 		timeout time.Duration
 		safe    bool
 	}{
-		"a fixed amount":         {client.Sale{}, 3 * time.Second, true},
-		"a tip":                  {client.Sale{Open: true}, 3 * time.Second, false},
-		"a link":                 {client.Sale{Lifetime: day}, 3 * time.Second, true},
-		"a link with a tip":      {client.Sale{Lifetime: day, Open: true}, 25 * time.Second, true},
-		"that, with little time": {client.Sale{Lifetime: day, Open: true}, 3 * time.Second, false},
+		"a fixed amount":           {client.Sale{}, 3 * time.Second, true},
+		"a tip":                    {client.Sale{Open: true}, 3 * time.Second, false},
+		"a link":                   {client.Sale{Lifetime: day}, 25 * time.Second, true},
+		"a link, with little time": {client.Sale{Lifetime: day}, 3 * time.Second, false},
 	} {
 		memnet.Run(t, name, func(t *testing.T) {
 			f := startForgetful(t, 1000, rpc.Limits{})

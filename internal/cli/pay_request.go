@@ -37,7 +37,7 @@ func (p *payCommand) payRequest(ctx context.Context, c *client.Client, key clien
 	receipt, err := c.PayRequest(ctx, key, p.Request.Request, client.PayOptions{
 		Level: chain.Level(p.Wait), Extra: extra, OnAttempt: view.attempt,
 		OnDeclined: func(decline client.Receipt) {
-			if p.Request.IsLasting() && p.Request.Open {
+			if p.Request.IsLasting() {
 				_, _ = fmt.Fprintf(view.out, "  declined: %s\n  waiting until no earlier attempt can pay the link\n", decline.Reason.Explain())
 			}
 		},

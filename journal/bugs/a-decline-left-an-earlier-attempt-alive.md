@@ -17,6 +17,6 @@ Rejected:
 - Expiries on a grid, so that calls can guess them. Two are alive at any time, and tips cannot be guessed.
 - A record in the ledger for each decline. Accounts without money could fill the state.
 
-**Cost.** A link's decline takes about 23 s, though `OnDeclined` tells of it at once. A person has 20 s to sign for a link, where 0.2.0 gave 10 and [an earlier fix](passkey-has-only-ten-seconds-at-a-link.md) 50. A slower one must tap again. `kestrel pay` exits with 5 for an unsettled decline. [A later fix](a-links-decline-took-23-seconds.md) lowered these costs.
+**Cost.** A link's decline takes about 23 s, though `OnDeclined` tells of it at once. A person has 20 s to sign for a link, where 0.2.0 gave 10 and [an earlier fix](passkey-has-only-ten-seconds-at-a-link.md) 50. A slower one must tap again. `kestrel pay` exits with 5 for an unsettled decline.
 
 **Test.** `TestADeclineSettlesTheAttemptThatAnEarlierCallLeftUndecided`, `TestALinksDeclineOutwaitsAnEarlierAttempt` and `TestADeclineIsSafeOnlyOnceNoEarlierAttemptCanPay`, and their like in the SDK.

@@ -1,4 +1,4 @@
-# A link's decline took 23 s, and its prompt had only 20
+# A link's decline takes 23 s, and its prompt had only 20
 
 **Partly open:** see [the known issues](../../docs/known-issues.md#clients).
 
@@ -6,16 +6,16 @@
 
 **How it showed.** Every decline at a link was held back for 23 s. A passkey's prompt that took over 20 s ended as expired.
 
-**Cause.** Each attempt had an expiry and a retry number of its own. A later call could not name an earlier attempt, so it had to outwait it, and so attempts had to be short.
+**Cause.** A call cannot name an earlier call's attempt, so it must outwait it, and so attempts must be short.
 
-**Fix.** At a link with a fixed amount, attempts expire at set times, 35 s apart, and their retries count from zero. So at most two times are in use at once, or three while clocks may differ about that.
-After a decline, a key in memory takes up the others too. A signer that may prompt waits for the earlier one, if that has not passed: on average for about 6 s, and not at all in a link's first 29 s.
-A person has 20 to 55 s to sign, and is asked again if the signature comes too late.
+**Fix.** A signer that is too late is asked once more, for an attempt that lives longer. That is sent only once it has 20 s left, so later calls outwait it as before.
+The wait now also counts on the device's monotonic clock, so that no node can shorten it.
 
-A tip cannot be guessed, so such links keep the old times. With one signature and no help from the ledger, the longest wait for a decline cannot be less than the shortest time for a prompt.
-A rule that a decline voids the payer's earlier attempts would end that. We did not build it: declines would have to write records, and "earlier" would rest on wallets' clocks.
+**What failed.** We let attempts expire at set times, 35 s apart, so that a later call could take them up. A key in memory then had its decline within 3 s.
+An independent test paid such a link after a safe decline, in two ways: a node told a time 15 s early, and a wallet of 0.2.0 had made the earlier attempt. That is worse than the wait, so we undid it.
 
-**Cost.** An attempt at a link that cannot get in expires after 20 to 55 s, where 0.2.0 took 10. A till may hear of two declines for one tap, and rarely three. One prompt in 35 begins a second late, and each after one more round trip.
-As at a brief request, a decline does not speak for attempts that `PayRequest` did not make, such as those of 0.2.0.
+A rule that a decline voids the payer's earlier attempts would end the wait. But declines would have to write records, and "earlier" would rest on wallets' clocks.
 
-**Test.** `TestALinksDeclineComesAtOnceForAKeyInMemory`, `TestASlowPromptPaysALink` and `TestNoEarlierAttemptPaysALinkAfterASafeDecline`, and their like in the SDK. `TestKnownIssueAPromptAtALinkWithATipMustEndWithinTwentySeconds` is expected to fail.
+**Cost.** A slow person confirms twice. If the second time is quick, the payment waits for up to 35 s.
+
+**Test.** `TestASlowPromptPaysALink`, `TestASecondPromptsAttemptIsSentOnlyNearItsExpiry` and `TestANodesEarlyTimeDoesNotShortenALinksDecline`, and the SDK's tests of requests. `TestKnownIssueALinksDeclineTakesOverTwentySeconds` is expected to fail.

@@ -351,7 +351,12 @@ export class PayoutRun {
 
   /** Sends no more rows once one has failed, but waits for those on their way. */
   async #payAll(plan: Uint8Array): Promise<void> {
-    const [queue, failures] = [this.#unpaid().values(), [] as unknown[]];
+    const [queue, failures] = [
+      this.#unpaid()
+        .reverse()
+        .map((row) => ({ row, attempts: ATTEMPTS })),
+      [] as unknown[],
+    ];
     // Only the worker whose turn is next has a timer, so none is left waiting after a failure.
     let [due, turn] = [0, Promise.resolve()];
     const waitUntil = async (time: number) => {
@@ -363,24 +368,30 @@ export class PayoutRun {
     let size = 0;
     const widen = () => (size++, workers.add(work().catch((failure) => failures.push(failure))));
     const work = async (): Promise<void> => {
-      for (const row of queue) {
+      for (let next; (next = queue.pop());) {
         const own = (due = Math.max(due + 1000 / this.#rate, performance.now()));
         await (turn = turn.then(() => waitUntil(own)));
         this.options.signal?.throwIfAborted();
         if (failures.length > 0) return;
         const began = performance.now();
-        await this.#payRow(row, plan, ATTEMPTS);
+        try {
+          await this.#payRow(next.row, plan);
+        } catch (failure) {
+          if (!(failure instanceof ExpiredError) || --next.attempts === 0) throw failure;
+          queue.push(next);
+        }
         const slow = performance.now() - began > SLOW_ROW_MS;
         if (slow && size > least) return void size--;
         if (!slow && size < MOST_OPEN) widen();
       }
+      size--;
     };
-    while (size < least) widen();
+    for (let i = 0; i < least; i++) widen();
     for (const worker of workers) await worker; // That includes those that are added meanwhile.
     if (failures.length > 0) throw failures[0];
   }
 
-  async #payRow(row: Row, plan: Uint8Array, attempts: number): Promise<void> {
+  async #payRow(row: Row, plan: Uint8Array): Promise<void> {
     const now = await this.client.time({ signal: this.options.signal });
     const purchase = this.#purchase(row, plan, Math.ceil((now + PURCHASE_LIFETIME_MS) / 1000), randomSalt());
     const id = purchaseId(purchase);
@@ -396,7 +407,6 @@ export class PayoutRun {
       }
       if (failure instanceof DeniedError) throw failure;
       if (!(failure instanceof ExpiredError)) this.#note(row, { state: "undecided", id });
-      else if (attempts > 1) return this.#payRow(row, plan, attempts - 1);
       throw failure;
     }
     row.proven = this.payer.proves;

@@ -61,8 +61,10 @@ interface Shown {
 export class Pursuit {
   /** How far the node had got that last denied the purchase, or called it expired. */
   refusedAt = 0;
-  /** The first signature came with under a second of the purchase's life left. */
-  signedLate = false;
+  /** How long the first signature took. */
+  signingMs = 0;
+  /** Nothing is sent before this reading of the monotonic clock. */
+  notBefore = 0;
   /** The acceptance that is still to be judged, if any. */
   #sent: Acceptance | undefined;
   /** The level of the receipt that stands, if any. */
@@ -315,18 +317,20 @@ export class Pursuit {
     if (lane === this.#leftLane) lane = link.network.laneFrom(lane, 1); // Two read nodes may have the same nearest lane.
     this.tour.signal?.throwIfAborted(); // Nobody is asked to consent to what has been cancelled.
     let payment: Hex | undefined;
+    const asked = performance.now();
     backlog.reserved++;
     try {
       payment = Array.isArray(key)
         ? key[this.#relayed++ % key.length]
         : await abortable(signPaymentAsync(purchase, key, lane, undefined, this.tour.signal), this.tour.signal);
+      if (this.#lane === undefined) this.signingMs = performance.now() - asked;
+      if (this.notBefore > performance.now()) await sleep(this.notBefore - performance.now(), this.tour.signal);
     } catch (failure) {
       if (!(failure instanceof SignerError) || this.#lane === undefined) throw failure;
       this.#tooLate = true; // An earlier send may have got in. Finality will tell.
     } finally {
       backlog.reserved--; // Nothing is awaited between here and the send, so no other payment can take the place.
     }
-    if (this.#lane === undefined) this.signedLate = this.#lifeMs < 1000;
     if (payment)
       await this.#awaitAcceptance(link, lane, purchase, () => this.tour.call(link, "kestrel_send", { payment }));
   }

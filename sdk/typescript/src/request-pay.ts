@@ -63,40 +63,17 @@ export interface PayOptions extends LevelOptions {
 /** How far a shop's idea of the chain's time may be ahead of a wallet's. */
 const CLOCK_TOLERANCE_MS = 10_000;
 /**
- * The least time that a person has to sign for a link. It is also the longest that a call must wait
- * for attempts that it cannot take up, which has to fit the usual timeout of 30 s.
+ * The longest that an attempt at a link lives once it is sent. It leaves a person time to sign,
+ * and lets a call outwait all earlier attempts within the usual timeout of 30 s.
  */
 const LINK_ATTEMPT_LIFETIME_MS = 20_000;
-/**
- * Attempts at a link with a fixed amount expire at set times, so that a later call can take them up as it does at a
- * brief request. These are the seconds from the link's making to the first, and between two.
- */
-const [FIRST_LINK_EXPIRY, LINK_PERIOD] = [50, 35];
-/** How often one call asks a signer that is too slow for its attempt at a link. */
-const MOST_PROMPTS = 3;
+const LONGEST_PROMPT_MS = 55_000;
 /** How far two clients' ideas of the chain's time may differ. */
 const CLOCK_ERROR_MS = 1000;
 const REQUEST_TABLE = 4;
 
 const keyOf = (request: PaymentRequest) => recordKey(REQUEST_TABLE, bytes32(requestId(request)));
 const newRetry = () => Number(toBigInt(randomBytes(4))) || 1;
-
-/** Returns the set time for an attempt that is made now, and the one before, which is zero if there is none. */
-function linkExpiries({ since, expiry }: PaymentRequest, now: number): [current: number, previous: number] {
-  const least = Math.min(Math.ceil((now + LINK_ATTEMPT_LIFETIME_MS) / 1000), expiry);
-  const periods = Math.max(Math.ceil((least - since! - FIRST_LINK_EXPIRY) / LINK_PERIOD), 0);
-  const current = since! + FIRST_LINK_EXPIRY + periods * LINK_PERIOD;
-  return [Math.min(current, expiry), periods > 0 ? current - LINK_PERIOD : 0];
-}
-
-/** An attempt's decline or expiry that leaves the request open. */
-class OpenNo {
-  constructor(
-    readonly no: Error,
-    readonly purchase: Purchase,
-    readonly signedLate: boolean,
-  ) {}
-}
 
 /** Checks the options, and returns the two that have defaults. */
 export function readPayOptions(options: PayOptions): { level: Level; extra: bigint } {
@@ -120,7 +97,7 @@ export function nextAttempt(
   const own = request.since
     ? { expiry: Math.min(Math.max(expiry, request.since), request.expiry), retry: newRetry() }
     : { expiry, salt: randomSalt() };
-  const purchase = purchaseOf(request, payer, attempt.expiry ? attempt : { ...attempt, ...own });
+  const purchase = purchaseOf(request, payer, { ...attempt, ...own });
   // Validators would hold such a purchase off until its last minute, and charge it then, long after the tap.
   if (purchase.expiry * 1000 - now > LONGEST_LIFETIME_MS + CLOCK_TOLERANCE_MS) {
     throw new MalformedError("the request can only be paid in the last minute before its expiry");
@@ -179,8 +156,9 @@ export class RequestPayment {
   readonly #level: Level;
   readonly #payer: Hex;
   readonly #extra: bigint;
-  /** The chain's time at the first attempt. */
-  #began = 0;
+  readonly #calledAt = performance.now();
+  /** What a link's attempt gets beyond the usual, once the signer has been too slow. */
+  #moreMs = 0;
 
   constructor(
     private readonly client: ClientCalls,
@@ -195,61 +173,34 @@ export class RequestPayment {
 
   async run(): Promise<RequestReceipt> {
     const { client, request } = this;
-    return (request.chain_id === client.network.chainId ? this.#inThisChain() : this.#inEndedChain()).catch(
-      (failure) => {
-        throw failure instanceof UndecidedError ? undecidedAttempt(request, failure) : failure;
-      },
-    );
-  }
-
-  async #inThisChain(): Promise<RequestReceipt> {
-    await this.client.time({ signal: this.options.signal });
-    if (this.request.since) {
-      const paid = await this.#verdictSoFar(this.#attempt(0), 0); // Asking first spares the payer a signature and a decline.
-      if (paid) return paid;
-    }
-    for (let prompts = 1; ; prompts++) {
-      const expiry = await this.#begin();
-      const end = await this.#pay(expiry);
-      if (!(end instanceof OpenNo)) return end;
-      if (!end.signedLate || !this.request.since || prompts === MOST_PROMPTS) return this.#settle(end);
-    }
-  }
-
-  /**
-   * Notes the time of the first attempt, and returns its set time, if any. A signer that may prompt
-   * takes up only one, so it takes the latest that an earlier call's clock may have chosen.
-   */
-  async #begin(): Promise<number | undefined> {
-    const { request } = this;
-    this.#began = this.calls.now();
-    if (!request.since || request.open) return undefined;
-    const [[own], [next]] = [linkExpiries(request, this.#began), linkExpiries(request, this.#began + CLOCK_ERROR_MS)];
-    if (own === next || !mayPrompt(this.key)) return own;
-    // A later call must reckon with that time too. The attempt reports an abort.
-    await sleep(CLOCK_ERROR_MS, this.options.signal).catch(() => {});
-    return next;
-  }
-
-  #attempt(retry: number, expiry?: number): Purchase {
-    const lifetimeMs = Math.min(lifetimeFor(this.key), this.request.since ? LINK_ATTEMPT_LIFETIME_MS : Infinity);
-    return nextAttempt(
-      this.request,
-      this.#payer,
-      this.calls.now(),
-      { extra: this.#extra, retry, ...(expiry && { expiry }) },
-      lifetimeMs,
-    );
+    return (request.chain_id === client.network.chainId ? this.#pay(0) : this.#inEndedChain()).catch((failure) => {
+      throw failure instanceof UndecidedError ? undecidedAttempt(request, failure) : failure;
+    });
   }
 
   /** Makes one attempt. It passes a no on only once the verdict on the request agrees. `skipped` is the seq of an earlier call's decline. */
-  async #pay(expiry: number | undefined, retry = 0, skipped?: number): Promise<RequestReceipt | OpenNo> {
+  async #pay(retry: number, callBegan?: number, skipped?: number): Promise<RequestReceipt> {
     const { client, calls, request } = this;
-    const [began, purchase] = [this.#began, this.#attempt(retry, expiry)];
+    const lifetimeMs =
+      Math.min(lifetimeFor(this.key), request.since ? LINK_ATTEMPT_LIFETIME_MS : Infinity) + this.#moreMs;
+    const attemptAt = (now: number) =>
+      nextAttempt(request, this.#payer, now, { extra: this.#extra, retry }, lifetimeMs);
+    const now = await client.time({ signal: this.options.signal });
+    const began = callBegan ?? now;
+    let purchase = attemptAt(now);
+    if (request.since) {
+      const paid = await this.#verdictSoFar(purchase, 0); // Asking first spares the payer a signature and a decline.
+      if (paid) return paid;
+      purchase = attemptAt(calls.now());
+    }
     const pursuit = calls.pursue(purchase);
+    // The link's own end may leave less time.
+    if (this.#moreMs)
+      pursuit.notBefore =
+        performance.now() + Math.min(this.#moreMs, purchase.expiry * 1000 - calls.now() - LINK_ATTEMPT_LIFETIME_MS);
     const earlier = await this.#lookUp(pursuit, retry);
     if (earlier?.outcome === "declined" && earlier.reason !== "already_paid" && earlier.level !== "provisional")
-      return this.#pay(expiry, retry + 1, earlier.seq);
+      return this.#pay(retry + 1, began, earlier.seq);
     if (skipped && !earlier) {
       const paid = await this.#verdictSoFar(purchase, skipped);
       if (paid) return paid;
@@ -270,33 +221,34 @@ export class RequestPayment {
         (decline.time + SLOT_MS <= began || (!pursuit.accepted && (retry === 0 || decline.time <= began + SLOT_MS)));
       if (ofEarlierCall) await calls.nodes.checkProtocol();
       // Every call counts alike, and so takes up any attempt that another has left undecided.
-      if (ofEarlierCall && isGuarded(client.network, request)) return this.#pay(expiry, retry + 1);
+      if (ofEarlierCall && isGuarded(client.network, request)) return this.#pay(retry + 1, began);
       if (no instanceof DeniedError) throw no;
-      return new OpenNo(no, purchase, pursuit.signedLate && !decline);
+      if (!decline && request.since && !this.#moreMs && pursuit.signingMs > LINK_ATTEMPT_LIFETIME_MS - 1000) {
+        this.#moreMs = Math.min(pursuit.signingMs + PURCHASE_LIFETIME_MS, LONGEST_PROMPT_MS) - LINK_ATTEMPT_LIFETIME_MS;
+        return this.#pay(0, began);
+      }
+      return this.#settle(purchase, no, began);
     }
   }
 
   /** Looks for an earlier call's receipt. That is only worth a round trip if signing may prompt a person, or such a call is known of. */
   async #lookUp(pursuit: Pursuit, retry: number): Promise<ProvenReceipt | undefined> {
     const [{ request }, { advisor, ahead, patienceMs }] = [this, this.calls.nodes];
-    if (!isGuarded(this.client.network, request) || (request.since && request.open) || isReusable(request))
-      return undefined;
+    if (!isGuarded(this.client.network, request) || request.since || isReusable(request)) return undefined;
     if (retry > 0) return pursuit.lookUp(patienceMs);
     return mayPrompt(this.key) && !ahead ? pursuit.lookUp(2 * advisor.usualLimit("acceptance")) : undefined;
   }
 
-  /** Says what an attempt's no means for an open request. */
-  async #settle({ no, purchase: latest }: OpenNo): Promise<RequestReceipt> {
-    const left = await this.#takeUpOthers(latest.expiry);
-    if (typeof left !== "number") return left;
+  /** Says what an attempt's no means for an open request. Only a brief one with a fixed amount has no attempts but those that the call has taken up. */
+  async #settle(latest: Purchase, no: Error, began: number): Promise<RequestReceipt> {
     const decline = no instanceof DeclinedError ? no : undefined;
     if (decline) this.options.onDeclined?.(decline.receipt);
     if (!this.request.since) {
       if (decline) decline.unsettled = !!this.request.open;
       throw no;
     }
-    if (decline && decline.receipt.time >= left * 1000) throw no;
-    const paid = await this.#outwait(latest, decline ? left : Math.max(left, latest.expiry)).catch((failure) => {
+    const expiry = Math.ceil((began + LINK_ATTEMPT_LIFETIME_MS + CLOCK_ERROR_MS) / 1000);
+    const paid = await this.#outwait(latest, expiry).catch((failure) => {
       if (decline && failure instanceof UndecidedError && this.options.signal?.aborted) decline.unsettled = true;
       else if (!(failure instanceof ExpiredError)) throw failure;
     });
@@ -304,31 +256,13 @@ export class RequestPayment {
     throw no;
   }
 
-  /**
-   * Settles the attempts that earlier calls may have made for a link's other set times, if that prompts nobody.
-   * Unless one pays, it returns the latest expiry of those that are left.
-   */
-  async #takeUpOthers(own: number): Promise<RequestReceipt | number> {
-    if (!this.request.since) return 0;
-    if (this.request.open) return Math.ceil((this.#began + LINK_ATTEMPT_LIFETIME_MS + CLOCK_ERROR_MS) / 1000);
-    let left = 0;
-    for (const expiry of linkExpiries(this.request, this.#began + CLOCK_ERROR_MS).reverse()) {
-      if (expiry === own) continue;
-      if (!mayPrompt(this.key) && this.calls.now() + CLOCK_ERROR_MS < expiry * 1000) {
-        const end = await this.#pay(expiry).catch((no) => (no instanceof DeniedError ? undefined : Promise.reject(no)));
-        if (end && !(end instanceof OpenNo)) return end;
-        if (end?.no instanceof DeclinedError) continue;
-      }
-      left = expiry;
-    }
-    return left;
-  }
-
   /** Is `#verdictSoFar`, once the request has a verdict or no purchase with the expiry can execute. */
   async #outwait(latest: Purchase, expiry: number): Promise<RequestReceipt | undefined> {
     for (let seq: number | undefined; seq === undefined;) {
       await sleep(1000, this.options.signal).catch(() => {}); // The verdict reports that.
-      if (this.calls.now() > expiry * 1000 + SLOT_MS)
+      // A node may have told too early a time, so the device's clock must agree.
+      const waited = performance.now() - this.#calledAt > LINK_ATTEMPT_LIFETIME_MS + CLOCK_ERROR_MS;
+      if (waited && this.calls.now() > expiry * 1000 + SLOT_MS)
         seq = await this.calls.seqPast(expiry, this.#level === "sealed").catch(() => undefined);
       const paid = await this.#verdictSoFar(latest, seq ?? 0, seq !== undefined);
       if (paid) return paid;

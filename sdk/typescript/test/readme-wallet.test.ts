@@ -28,7 +28,7 @@ test("with a node down, the README's wallet does not keep a declined link", { ti
     await new Function(...Object.keys(scope), `return (async () => {${wallet}})()`)(...Object.values(scope));
     return said;
   };
-  const [first] = await scan({ reference: "the link", open: true, lifetimeMs: 86_400_000 });
+  const [first] = await scan({ reference: "the link", lifetimeMs: 86_400_000 });
   await kestrel.pay(rich, kestrel.prepare({ payer: rich.address, payee: key.address, amount: 100n }));
   assert.deepEqual((await scan({ reference: "coffee" })).slice(0, 2), ["paid", "coffee"]);
   assert.match(first!, /^declined/);

@@ -39,7 +39,7 @@ test("a wallet is told of the request, and not of one attempt", { timeout: 180_0
     let seconds = 0;
     const onAttempt = ({ expiry }: sdk.Purchase) => ((seconds = expiry - link.since!), stop.abort());
     await assert.rejects(client.payRequest(await sdk.P256Key.generate(), link, { onAttempt, signal: stop.signal }));
-    assert.ok(seconds > 45);
+    assert.ok(seconds >= 19);
   });
 
   await t.test("a decline settles the attempt that an earlier call left undecided", async () => {
@@ -86,39 +86,21 @@ test("a wallet is told of the request, and not of one attempt", { timeout: 180_0
       const { id } = await client.payRequest(poor, link, { onDeclined }).finally(() => late);
       return id === sdk.purchaseId(earlier);
     };
-    const lasting = { lifetimeMs: 86_400_000, open: true };
+    const lasting = { lifetimeMs: 86_400_000 };
     const cases = [isSafe({}, true), isSafe({ open: true }, false), isSafe(lasting, true), isSafe(lasting, false)];
     assert.deepEqual(await Promise.all([...cases, heldUpAttemptIsReported()]), [true, false, false, true, true]);
   });
 
-  const linkAged = (seconds: number) => {
-    const link = client.newRequest({ payee, amount: 10n, lifetimeMs: 86_400_000 });
-    return { ...link, since: link.since! - seconds };
-  };
-
-  await t.test("a link's decline comes at once, and ends the attempt of an earlier call", async () => {
-    const check = async (age: number) => {
-      const [poor, link, stop] = [sdk.Key.generate(), linkAged(age), new AbortController()];
-      let earlier: sdk.Purchase | undefined;
-      const onAttempt = (attempt: sdk.Purchase) => ((earlier = attempt), stop.abort());
-      await assert.rejects(client.payRequest(poor, link, { onAttempt, signal: stop.signal }), sdk.UndecidedError);
-      await sleep(3000);
-      await assert.rejects(client.payRequest(poor, link, { signal: AbortSignal.timeout(15_000) }), sdk.safeToPayAfresh);
-      await topUp(poor.address);
-      await assert.rejects(client.pay(poor, earlier!), sdk.DeclinedError);
-    };
-    await Promise.all([0, 27, 28, 29, 30, 31, 45, 64].map(check));
-  });
-
-  await t.test("a person who signs too late for a link is asked again", async () => {
-    const attempts: sdk.Purchase[] = [];
-    const sign = async (digest: Uint8Array) => {
-      if (attempts.length === 1) await sleep(attempts[0]!.expiry * 1000 - (await client.time()) + 500);
-      return rich.sign(digest);
-    };
-    await client.payRequest({ publicKey: rich.publicKey, sign }, linkAged(28), { onAttempt: (p) => attempts.push(p) });
-    assert.equal(attempts.length, 2);
-  });
+  await t.test(
+    "a person who signs too late for a link is asked again, and that is sent only near its expiry",
+    async () => {
+      let attempts = 0;
+      const sign = async (digest: Uint8Array) => (await sleep(attempts === 1 ? 22_000 : 0), rich.sign(digest));
+      const link = client.newRequest({ payee, amount: 10n, lifetimeMs: 86_400_000 });
+      const paid = await client.payRequest({ publicKey: rich.publicKey, sign }, link, { onAttempt: () => attempts++ });
+      assert.ok(paid.expiry * 1000 - paid.time < 23_000);
+    },
+  );
 
   await t.test("a node that hides the protocol hides no payment", async () => {
     const [poor, bill] = [sdk.Key.generate(), client.newRequest({ payee, amount: 10n })];
