@@ -96,7 +96,9 @@ class Till {
     const [request, client] = [this.#request, await this.#client()];
     let receipt;
     for (const level of levels) {
-      receipt = await client.waitForRequest(request, { level, signal });
+      let waiting = true;
+      if (level === "locked") recheck(client, request, () => waiting && !signal.aborted);
+      receipt = await client.waitForRequest(request, { level, signal }).finally(() => (waiting = false));
       byId("again").hidden = true;
       mark(level, receipt);
     }
@@ -174,6 +176,19 @@ class Till {
     const figure = (balance) => ` ${balance ? formatAmount(balance) : "unknown"}`;
     byId("wallet").replaceChildren(link("account", this.wallet.address, "Wallet"), figure(wallet));
     byId("shop").replaceChildren(link("account", this.shop, "Shop"), figure(shop));
+  }
+}
+
+// recheck shows "Paid" only for as long as a node says so. The wait for a lock does not tell of a revocation.
+async function recheck(client, request, isWanted) {
+  for (;;) {
+    await new Promise((resolve) => setTimeout(resolve, 500));
+    if (!isWanted()) return;
+    const briefly = AbortSignal.timeout(1000);
+    const receipt = await client.waitForRequest(request, { level: "provisional", signal: briefly }).catch(() => undefined);
+    if (!isWanted()) return;
+    byId("again").hidden = !!receipt;
+    mark("provisional", receipt);
   }
 }
 

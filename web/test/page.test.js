@@ -157,6 +157,27 @@ test("another wallet pays what it reads from a picture of the till's QR code", a
   assert.ok(await page.locator("#again").isHidden(), "the till offers to pay the order a second time");
 });
 
+test("the till takes back 'Paid' while another wallet's payment is revoked", async (t) => {
+  const visitor = await browser.newPage();
+  t.after(() => visitor.close());
+  visitor.setDefaultTimeout(60_000);
+  await visitor.goto(devnet.dashboard);
+  await shows("#wallet", "Wallet", visitor);
+  await visitor.evaluate(async () => {
+    const { Client } = await import("/js/sdk.js");
+    Client.prototype.waitForRequest = (_, { level, signal }) => new Promise((resolve, reject) => {
+      if (level === "provisional" && !window.revoked) resolve({ outcome: "paid" });
+      signal.addEventListener("abort", () => reject(signal.reason));
+    });
+  });
+  await visitor.click("#ask");
+  for (const revoked of [false, true, false]) {
+    await visitor.evaluate((revoked) => (window.revoked = revoked), revoked);
+    await visitor.locator("#step-provisional.paid").waitFor({ state: revoked ? "detached" : "attached" });
+    assert.equal(await visitor.locator("#again").isVisible(), revoked);
+  }
+});
+
 test("the wallet outlives the page, under a key that no script can read", async () => {
   const address = await page.getAttribute("#wallet a", "href");
   await page.reload();
