@@ -14,6 +14,6 @@ That caught the three libraries at one node, but it also [failed an honest retry
 **Why no rule can do it.** Two payments ask for the nonce twice, and send the bytes twice. So does one payment with an estimate and a retry, and its first connection may still look open.
 Giving each question its own nonce would leave a gap whenever a wallet asks and does not send.
 
-**Cost.** None: the manual asks for a nonce manager.
+**Cost.** None: the manual says to count the nonces.
 
 **Test.** `TestKnownIssueEqualPaymentsAtOnceAreOneTransfer`.

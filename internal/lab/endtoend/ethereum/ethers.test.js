@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { spawnSync } from "node:child_process";
 import { after, test } from "node:test";
 import { JsonRpcProvider, NonceManager, Wallet, WebSocketProvider } from "ethers";
 import { chainId, everywhere, key, millionth, readers, socketOf, unit, validators } from "./network.js";
@@ -35,6 +36,21 @@ test("sends several in a row without waiting", async () => {
   await Promise.all(sent.map((tx) => tx.wait()));
   await everywhere(...sent.map((tx) => tx.hash));
   assert.equal(await here.getBalance(to), 25n * millionth);
+});
+
+test("outlives a stale node by counting its own nonces, as it would not with a NonceManager", () => {
+  const run = (pay) => spawnSync(process.execPath, ["--input-type=module"], { cwd: new URL(".", import.meta.url), encoding: "utf8", input: `
+    import { JsonRpcApiProvider, NonceManager, Wallet } from "ethers";
+    const stale = new JsonRpcApiProvider(1, { staticNetwork: true });
+    stale._send = async (calls) => [calls].flat().map(({ id }) => ({ id, error: { code: -32002, message: "this node is not current" } }));
+    stale._start();
+    const wallet = Wallet.createRandom(stale), bill = { to: wallet.address };
+    await ${pay}.catch(() => console.log("caught"));` });
+  const counted = run("wallet.sendTransaction({ ...bill, nonce: 0 })");
+  assert.deepEqual([counted.status, counted.stdout], [0, "caught\n"]);
+  const managed = run("new NonceManager(wallet).sendTransaction(bill)");
+  assert.equal(managed.status, 1);
+  assert.match(managed.stderr, /not current/);
 });
 
 test("may repeat a send, and is told why a used nonce and an overdraft are refused", async () => {
