@@ -36,6 +36,11 @@ Both leave a majority of the new committee with empty disks. That majority may h
 
 A successor keeps all that the survivors hold, so the refusal stays for the rest.
 
+## A restart beside an image
+
+A draft counts only the validators that answer. A removed one may have locked more, together with a kept one whose host has gone back to an image.
+The draft could always ask for over a minority of proven disks. But after a power cut no disk is proven, so one dead validator would then end the chain. That was not built.
+
 ## One rule about witnesses
 
 The other halts come from one doubt: another machine may have had the seat, with witnesses that are now out of reach.

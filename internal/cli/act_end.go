@@ -86,9 +86,10 @@ func (s *actSubmitCommand) submitSuccessor(ctx context.Context, out io.Writer, a
 	})
 	switch {
 	case rivalled.Load() > 0:
-		return exitError{errors.New("the ended chain has another successor, so this one cannot be begun"), exitDeclined}
+		err = errors.New("the ended chain has another successor, so this one cannot be begun")
+		return exitError{errors.Join(err, genesis.AllowBeginning(filepath.Dir(s.File), 0)), exitDeclined}
 	case 2*int(took.Load()) > len(s.Node):
-		return errors.Join(err, genesis.AllowBeginning(filepath.Dir(s.File), genesis.BeginWithin))
+		return errors.Join(err, genesis.AllowBeginningOnce(filepath.Dir(s.File)))
 	}
 	return err
 }

@@ -70,9 +70,18 @@ func TestOnlyTheSuccessorThatTheEndedNodesTakeCanBeBegun(t *testing.T) {
 		if succeed(t, err); g.CheckBeginning(dir) == nil {
 			t.Error("it can be begun before it is announced")
 		}
-		submitted := run(t.Context(), []string{"act", "submit", path, "--node", strings.Join(urls, ",")}, io.Discard)
+		submit := func() error {
+			return run(t.Context(), []string{"act", "submit", path, "--node", strings.Join(urls, ",")}, io.Discard)
+		}
+		submitted := submit()
 		if err := g.CheckBeginning(dir); (err == nil) != first || (submitted == nil) != first {
 			t.Errorf("as the first: %t, its submission gives %v, and its start %v", first, submitted, err)
+		}
+
+		// The first one's week has passed, and the second was exported with --alone.
+		succeed(t, genesis.AllowBeginning(dir, map[bool]time.Duration{false: time.Hour}[first]))
+		if submitted = submit(); (submitted == nil) != first || g.CheckBeginning(dir) == nil {
+			t.Errorf("as the first: %t, another submission gives %v, and its start %v", first, submitted, g.CheckBeginning(dir))
 		}
 	}
 }

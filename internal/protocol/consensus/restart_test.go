@@ -10,6 +10,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/state/replica"
 	"kestrel/internal/state/store"
 )
@@ -582,4 +583,20 @@ func TestDisksThatWereLostBeforeARestartBeganHaveLostNothingOfItsEpoch(t *testin
 	c.lose = nil
 	c.attended = true
 	c.expectProgress()
+}
+
+// Validators 1 and 2 finalize blocks. Then 2 is lost, and the whole host of 1 goes back to an image. Both that are left look as if they had only rebooted.
+func TestKnownIssueARestartBesideAnImageLosesFinalBlocks(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.proposerAfter(2)
+	image := c.nodes[1].memory.Clone()
+	c.isolate(c.nodes[0])
+	c.payFinally(c.nodes[2])
+	final := c.nodes[2].Replica.Tips().Final.Seq
+	c.nodes[2].dead, c.wire, c.lose = true, nil, nil
+	c.start(1, image)
+	c.run(markerLifetime + 3*time.Second)
+	restart := c.draftRestart(c.nodes[0], 8, removal(2))
+	knownissue.Expect(t, "both consent to a base before the final block", c.gatherConsents(restart, c.running()...) == 2 && restart.Certificate.Seq < final)
 }

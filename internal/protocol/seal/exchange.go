@@ -45,7 +45,7 @@ type reminder struct {
 // remind sends the latest seal to each peer in turn while sealing is paused. One that was away signs none of the blocks that it covers, and so never asks for it.
 func (s *Sealer) remind(self chain.Validator) {
 	r := &s.reminder
-	if s.now < r.dueAt || s.seals.Latest() == nil || s.seals.Unsealed() <= window {
+	if s.now < r.dueAt || s.seals.Latest() == nil || s.seals.Paused() == "" {
 		return
 	}
 	r.turn, r.dueAt = r.turn+1, s.now+slowestOffers

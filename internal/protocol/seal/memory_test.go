@@ -88,6 +88,20 @@ func TestAValidatorThatReturnsInAPauseGetsTheLastSeal(t *testing.T) {
 	b.expectSealed(3, sealed)
 }
 
+func TestAValidatorGetsTheLastSealAsSoonAsSealingCountsAsPaused(t *testing.T) {
+	b := newTable(t)
+	b.members[3].down = true
+	sealed := b.chain.Finalize().Header.Seq
+	b.run()
+	b.members[0].down, b.members[1].down, b.members[3].down = true, true, false
+	for range 5 {
+		b.chain.Finalize()
+	}
+	b.run()
+	b.run()
+	b.expectSealed(3, sealed)
+}
+
 func TestARemovedValidatorOnABackupHandsOverOnlyIfItsNoteLeadsToTheBase(t *testing.T) {
 	for _, noted := range []string{"an ancestor", "the base", "a rival"} {
 		b := newTable(t)

@@ -7,6 +7,7 @@ import (
 
 	"kestrel/chain"
 	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/state/replica"
 )
 
@@ -141,4 +142,25 @@ func TestAPledgeCountsOnlyOnItsOwnSideThoughBothExecutedOneAct(t *testing.T) {
 	if ours.Network().VerifySupermajority(pledges, chain.StagePledge) == nil {
 		t.Error("the other side's pledges hold with our epochs, and so with our handover")
 	}
+}
+
+// Validators 0 to 26 seal one side, and 19 to 39 hand over on the other.
+func TestKnownIssueEightLiarsSealTwoSidesAcrossAWaiver(t *testing.T) {
+	net := chaintest.NewNetworkIn(chain.LatestProtocol, 40, 2, 0)
+	one, other := net.NewNode(replica.Options{}), net.NewNode(replica.Options{})
+	paid := one.Finalize(net.Purchase(0, 1, 1)).Header
+	first := chain.SealProof{Seal: one.Attest(chain.Attestation{Stage: chain.StageSeal, Header: paid}, 27)}
+
+	var removals []chain.Edit
+	for v := range chain.Validator(19) {
+		removals = append(removals, chain.Edit{Kind: chain.RemoveValidator, Validator: v})
+	}
+	other.ChangeValidators(removals...)
+	rival, network, handover := other.Finalize().Header, other.Network(), other.Handover(1, 40)
+	handover.Votes, handover.Waiver = handover.Votes[19:], &chain.EndProof{Act: network.WaiverAct(network.Committee)}
+	for _, key := range net.OperatorKeys {
+		handover.Waiver.Act.Approve(key)
+	}
+	second := chain.SealProof{Seal: other.Attest(chain.Attestation{Stage: chain.StageSeal, Header: rival}, 21), Handovers: chain.Handovers{handover}}
+	knownissue.Expect(t, "both sides are sealed", first.Verify(one.Network(), paid.Position()) == nil && second.Verify(network, rival.Position()) == nil)
 }

@@ -1,7 +1,10 @@
 package genesis
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"path/filepath"
 	"strings"
 	"time"
@@ -20,6 +23,14 @@ func AllowBeginning(dir string, within time.Duration) error {
 	return replaceFile(filepath.Join(dir, beginFile), []byte(time.Now().Add(within).UTC().Format(time.RFC3339)+"\n"))
 }
 
+// AllowBeginningOnce is like AllowBeginning for the usual time, but renews nothing, since the chain may have run meanwhile.
+func AllowBeginningOnce(dir string) error {
+	if _, err := os.Stat(filepath.Join(dir, beginFile)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return AllowBeginning(dir, BeginWithin)
+}
+
 // CheckBeginning fails unless the chain may now be begun from its folder.
 func (g *Genesis) CheckBeginning(dir string) error {
 	deadline, err := g.deadline(dir)
@@ -31,7 +42,7 @@ func (g *Genesis) CheckBeginning(dir string) error {
 	}
 	advice := "make a genesis with a new name"
 	if g.Network.Parent != nil {
-		advice = "submit its " + ActFile + " to the nodes of the ended chain, and copy the " + beginFile + " file that this writes"
+		advice = "delete any " + beginFile + " file, submit its " + ActFile + " to the nodes of the ended chain, and copy the file that this writes"
 	}
 	return fmt.Errorf("this genesis may not be begun now: %w. If the chain has ever run, see 'Most disks are lost' in docs/recovery.md. Otherwise %s", err, advice)
 }
