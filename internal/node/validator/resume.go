@@ -74,7 +74,7 @@ func awaitAnswer(ctx context.Context, path string, until time.Time) (answer orde
 
 // answerOrder answers the request in a data folder, if there is one.
 func answerOrder(ctx context.Context, data string, decide func(context.Context, recovery.Order) (orderAnswer, error)) error {
-	var request orderRequest
+	request := orderRequest{Order: recovery.Order{Unchecked: true}} // The command of 0.2.0 does not say.
 	path := filepath.Join(data, orderFile)
 	err := readJSON(path, &request)
 	if errors.Is(err, os.ErrNotExist) {
@@ -83,6 +83,7 @@ func answerOrder(ctx context.Context, data string, decide func(context.Context, 
 	if err = errors.Join(err, removeIfPresent(path)); err != nil {
 		return err
 	}
+	request.Unchecked = request.Unchecked && !request.First && request.AtLeast == 0
 	ctx, cancel := context.WithDeadline(ctx, request.Until)
 	defer cancel()
 	answer, err := decide(ctx, request.Order)

@@ -274,3 +274,17 @@ func TestChainTimeStandsStillInAStopOnlyIfTheDiskIsRetired(t *testing.T) {
 		}
 	})
 }
+
+func TestAnOrderFromThePreviousReleasesCommandNeedsAtLeastToo(t *testing.T) {
+	for request, unchecked := range map[string]bool{`{"Epoch":1,"AtLeast":0}`: true, `{"AtLeast":7}`: false, `{"First":true}`: false, `{"Unchecked":false}`: false} {
+		data, got := t.TempDir(), recovery.Order{Unchecked: !unchecked}
+		must(0, os.WriteFile(filepath.Join(data, orderFile), []byte(request), 0o600))
+		must(0, answerOrder(t.Context(), data, func(_ context.Context, order recovery.Order) (orderAnswer, error) {
+			got = order
+			return orderAnswer{}, nil
+		}))
+		if got.Unchecked != unchecked {
+			t.Errorf("%s is read as %+v", request, got)
+		}
+	}
+}
