@@ -18,7 +18,7 @@ In the rest nothing guessed at all: wallets, plain followers, `verify`. [The fir
 | Refuse every call of a connection that offers only `kestrel.compact.1` | Kept. 0.2.0's manual already says that this marks the old Go client. |
 | At the switch, close every connection that called `kestrel_network` without a greeting | Tried. It also cut off the plain client in `TestANodesAnswersMatchItsDescription`, which follows the manual. |
 | Close only those that open with the old SDK's very two calls, ids included | Kept. Such a client connects again, and must then claim its version. A mistake costs a later program one connection. |
-| Refuse those outright, or report a false epoch to make them ask | Not built. The manual has any client open with those two calls, and trust that epoch. [Version 4 does refuse them](bugs/old-sdk-follows-a-new-chain.md). |
+| Refuse those outright, or report a false epoch to make them ask | The manual has any client open with those two calls, and trust that epoch. We built the refusal for version 4, and undid it: it also shut out the audit's recorder, which is written from the manual. |
 | Have the index refuse lists with splits unless the caller says that it reads `postings` | Not built: see below. |
 
 ## The rule

@@ -2,7 +2,7 @@ package rpc
 
 // Programs of 0.1.0 would misread version 3 of the protocol, so a node refuses them there: see journal/refusing-old-programs.md.
 // Most are stopped as they connect, by the version that they claim in kestrel_epochs. This file is for those that have no reason
-// to make that call, because they connected before the switch, or because the chain began in a later version.
+// to make that call, because they connected before the switch, or because the chain began in version 3.
 
 import (
 	"cmp"
@@ -25,7 +25,7 @@ const unstatedProtocol chain.Protocol = 3
 // A clientRelease is what a connection has shown of its program's release.
 type clientRelease struct {
 	// The subprotocols prove that it is 0.1.0's Go client, or that it is later. They do not tell 0.1.0's SDK from a client of somebody's own.
-	previous bool
+	previous, later bool
 	// implements is the latest version that it is known to implement, or zero.
 	implements chain.Protocol
 	// opening says that it has made that SDK's first call. joinedIn is the chain's version when it made the second, or zero.
@@ -35,8 +35,8 @@ type clientRelease struct {
 
 func (r *clientRelease) noteSubprotocols(offered string) {
 	r.previous = offered == compact.Subprotocol
-	r.implements = api.VersionOf(offered)
-	if strings.Contains(offered, api.GreetingSubprotocol) || strings.Contains(offered, compact.EventsSubprotocol) {
+	r.later = strings.Contains(offered, api.GreetingSubprotocol) || strings.Contains(offered, compact.EventsSubprotocol)
+	if r.implements = api.VersionOf(offered); r.later {
 		r.implements = cmp.Or(r.implements, unstatedProtocol)
 	}
 }
@@ -54,7 +54,7 @@ func (c *call) refuseOldSender() *api.Error {
 
 // noteOpening looks for the two calls with which 0.1.0's SDK opens every connection. It must see refused ones too.
 func (c *call) noteOpening() {
-	if c.session == nil || c.session.release.implements != 0 || string(c.Params) != "{}" {
+	if c.session == nil || c.session.release.later || string(c.Params) != "{}" {
 		return
 	}
 	switch r := &c.session.release; {
@@ -78,9 +78,7 @@ func (s *server) checkRelease(r *clientRelease) *api.Error {
 	case servesPreviousRelease(present):
 	case r.previous:
 		return tooOld(present, "which release 0.1.0 would misread")
-	case joinedIn.Rules().OldestClient > unstatedProtocol:
-		return tooOld(present, fmt.Sprint("which a client that opens as the SDK of 0.1.0 does must claim by the subprotocol ", api.VersionSubprotocol, present))
-	case joinedIn != present:
+	case servesPreviousRelease(joinedIn):
 		return api.Errorf(api.CodeBehind, "the chain has switched to version %d of the protocol: connect again", present)
 	}
 	return nil
@@ -92,7 +90,7 @@ func (c *call) admitRelease() *api.Error {
 		return nil
 	}
 	refusal := c.server.checkRelease(&c.session.release)
-	if refusal != nil && refusal.Code == api.CodeBehind {
+	if refusal != nil && !c.session.release.previous {
 		c.session.socket.Close()
 	}
 	return refusal

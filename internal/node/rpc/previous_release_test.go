@@ -132,22 +132,6 @@ func TestTheSwitchToVersion4StopsTheSendsOfOlderLibraries(t *testing.T) {
 	})
 }
 
-func TestVersion4RefusesAClientThatOpensAsTheOldSDKDoes(t *testing.T) {
-	memnet.Test(t, func(t *testing.T) {
-		f := startIn(t, 3)
-		connected := f.offering().open("")
-		f.node.FinalizeActs(f.Act(0, &chain.SetValidators{NewEpoch: chain.NewEpoch{Epoch: 1, Protocol: 4}}))
-		wantWords(t, connected.call(api.MethodStatus, ""), hungUp)
-		for _, f := range []*fixture{f, startIn(t, 4)} {
-			old := f.offering()
-			old.call(api.MethodNetwork, "")
-			wantWords(t, old.call(api.MethodStatus, ""), tooOld)
-			wantWords(t, old.call(api.MethodSubscribe, ""), tooOld)
-			wantWords(t, f.offering(socket.TextOnly, api.VersionSubprotocol+"4").open("").call(api.MethodSubscribe, ""), served)
-		}
-	})
-}
-
 func TestACursorWithATillsMarkStillResumes(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		f := startIn(t, 3)

@@ -128,7 +128,7 @@ export class Connection {
     }
   }
 
-  call<T>(method: string, params: object | undefined, patienceMs: number): Promise<T> {
+  call<T>(method: string, params: object, patienceMs: number): Promise<T> {
     const id = ++this.#lastId;
     if (!this.failure) this.#socket.send(JSON.stringify({ jsonrpc: "2.0", id, method, params }));
     const answer = this.#wait(id, patienceMs) as Promise<T>;

@@ -277,9 +277,8 @@ export class Nodes {
   }
 
   #askGenesis(connection: Connection): Promise<{ genesis: Genesis }> {
-    // With empty parameters, a node behind a proxy that drops subprotocols would take this for the SDK of 0.1.0.
-    const ask = (params?: object) => connection.call<{ genesis: Genesis }>("kestrel_network", params, this.patienceMs);
-    return ask().catch((failure) => {
+    const ask = (params: object) => connection.call<{ genesis: Genesis }>("kestrel_network", params, this.patienceMs);
+    return ask({}).catch((failure) => {
       if (!(failure instanceof RpcError && failure.reason === "successor_chain")) throw failure;
       return waitOutRate(() => ask({ successor: true }));
     });

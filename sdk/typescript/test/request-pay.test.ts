@@ -111,7 +111,7 @@ test("a wallet is told of the request, and not of one attempt", { timeout: 180_0
     t.after(() => node.close());
     await node.opened(30_000);
     const [network, status] = await Promise.all(
-      ["kestrel_network", "kestrel_status"].map((method) => node.call<any>(method, undefined, 30_000)),
+      ["kestrel_network", "kestrel_status"].map((method) => node.call<any>(method, {}, 30_000)),
     );
     const ask = (method: string, params: object) =>
       node.call<any>(method, { ...params, wait: "final", proof: true }, 30_000);

@@ -67,7 +67,7 @@ export async function serve(t: TestContext, lane: number, script: Script): Promi
       hangUp: () => setImmediate(() => socket.close()),
     };
     socket.on("message", (text) => {
-      const { id, method, params = {} } = JSON.parse(`${text}`);
+      const { id, method, params } = JSON.parse(`${text}`);
       try {
         const result = methods[method]?.(params, node);
         if (method === "kestrel_status") toldSlot = (result as { slot?: number } | undefined)?.slot ?? toldSlot;
