@@ -37,6 +37,7 @@ const variables = "Prepare each host"
 
 func readRunbook() *runbook {
 	r := &runbook{steps: map[string]string{}, followed: map[string]bool{variables: true, switchStep: true}}
+	r.steps["Assemble the genesis"] = "BEGIN_BY=" + time.Now().AddDate(0, 0, 3).Format(time.DateOnly) + "\n"
 	heading, pages := "", ""
 	for _, page := range []string{"docs/install.md", "docs/operating.md", "docs/recovery.md", "docs/history.md"} {
 		pages += repositoryFile(page)
@@ -79,7 +80,6 @@ func TestRunbook(t *testing.T) {
 
 	book.follow("Make a key", validators...)
 	book.follow("Make an operator's key", validators...)
-	book.steps["Assemble the genesis"] = "BEGIN_BY=" + time.Now().AddDate(0, 0, 3).Format(time.DateOnly) + "\n" + book.steps["Assemble the genesis"]
 	if printed := slices.Compact(book.follow("Assemble the genesis", hosts...)); len(printed) != 1 {
 		t.Fatalf("the hosts disagree on the genesis: %q", printed)
 	}
