@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/protocol/chainlog"
 	"kestrel/internal/protocol/recovery"
 	"kestrel/internal/state/store"
 )
@@ -100,4 +101,27 @@ func TestAConsentDoesNotBeginARestartThatHasRunWithoutItsProcess(t *testing.T) {
 			c.expectHalt(c.nodes...)
 		})
 	}
+}
+
+func TestANewcomerThatWaitedOnABackupIsNew(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	newcomer := c.addWaiting(1, c.NewValidatorKey())
+	newcomer.log.Trust, c.nodes[1].dead = chainlog.DiskUnproven, true
+	c.expectProgress()
+	c.expect(newcomer.View().Undivided, "it may not sign")
+}
+
+func TestKnownIssueARestartIsStrandedIfAKeptKeyIsLostBeforeItsFirstBlock(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5)
+	kept, removed := c.starveMajority()
+	restart := c.draftOrdinary(kept[0], 8, removed...)
+	c.expect(c.gatherConsents(restart, kept...) == len(kept), "too few consent")
+	removed[0].dead, removed[1].dead, kept[2].dead, c.lose = true, true, true, nil
+	for _, n := range c.running() {
+		c.check(n.Replica.Epochs.Learn(restart))
+	}
+	c.attended = true
+	c.expectKnownHalt(kept[0])
 }

@@ -194,8 +194,9 @@ func (e *Election) hearReceipt(from chain.Validator, r Receipt) {
 			takeSightings(e.log, &e.peers, r.Sightings)
 		}
 		if e.knownTo[from] = true; e.predatesEpoch(from, r.EpochAge) {
-			e.log.Trust = chainlog.DiskProven
-			e.noteNewKey()
+			if e.noteNewKey(); e.log.Trust == chainlog.DiskEmpty {
+				e.log.Trust = chainlog.DiskProven
+			}
 		}
 	case r.Verdict == Superseded && e.detector.Peers[from].Live:
 		e.Logger.Warn("another machine may have run this validator since this disk was last used, so it counts as an old copy", "witness", from)

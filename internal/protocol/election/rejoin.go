@@ -211,10 +211,10 @@ func (e *Election) EnterEpoch() {
 }
 
 // predatesEpoch reports whether a peer's Receipt shows that this process, a newcomer's, has held its key since before the epoch began.
-// So no earlier one has voted with that key, and its empty disk has forgotten nothing. That is how a newcomer differs from a lost disk.
+// So no earlier one has voted with that key, and an empty disk has forgotten nothing. That is how a newcomer differs from a lost disk.
 func (e *Election) predatesEpoch(witness chain.Validator, epochAge time.Duration) bool {
 	p := &e.detector.Peers[witness]
-	if epochAge == 0 || !p.Live || e.peers.states[witness].Term.Epoch() != e.Network.Epoch || e.log.Trust != chainlog.DiskEmpty {
+	if epochAge == 0 || !p.Live || e.peers.states[witness].Term.Epoch() != e.Network.Epoch {
 		return false
 	}
 	const clockError = 1000 // one part in so many

@@ -22,7 +22,7 @@ func (s *Sealer) handOver() {
 		return
 	}
 	for _, h := range incomplete {
-		if a, signers, err := s.network.HandoverTo(h.Epoch); err == nil && s.memory.sure && h.Epoch > s.memory.note.Waived && s.mayHandOver(a) && !s.awaitsDisk(a) {
+		if a, signers, err := s.network.HandoverTo(h.Epoch); err == nil && s.memory.sure && h.Epoch > s.memory.note.Abstains && s.mayHandOver(a) && !s.awaitsDisk(a) {
 			if seat, _, ok := s.keyIn(signers); ok && !h.Has(seat) {
 				s.want(*a)
 			}

@@ -17,8 +17,9 @@ type Note struct {
 	Act   chain.Hash
 	// Gathered is the seq of the latest block whose pledges it had saved, and so may have sealed.
 	Gathered uint64
-	// Waived is the latest epoch whose handover was waived while the validator knew nothing. Its vote would hide that waiver.
-	Waived chain.Epoch
+	// Abstains is the epoch up to which the validator signs no handover. It knows nothing of the keys before its first seat,
+	// and its vote would hide a waiver that was made while it knew nothing.
+	Abstains chain.Epoch
 }
 
 // Binds reports whether a note forbids anything that an earlier one allowed. It must then be durable before the validator signs.
@@ -37,6 +38,8 @@ type memory struct {
 	unsaved bool
 	// rejoinedAt is the seq that was locked when the validator had caught up. Earlier blocks may be common to both sides.
 	rejoinedAt uint64
+	// firstKeys are those that the process started with.
+	firstKeys []chain.PublicKey
 }
 
 // recall looks for a reason to be sure.
@@ -44,6 +47,11 @@ func (s *Sealer) recall() {
 	m := &s.memory
 	if m.sure {
 		return
+	}
+	if m.firstKeys == nil {
+		for _, key := range s.own.Keys {
+			m.firstKeys = append(m.firstKeys, key.Public())
+		}
 	}
 	if m.rejoinedAt == 0 && s.own.CaughtUp {
 		m.rejoinedAt = s.own.Committed
@@ -57,7 +65,7 @@ func (s *Sealer) recall() {
 		return
 	}
 	if locked, err := s.committed(); err == nil {
-		m.sure, m.unsaved, m.note = true, true, Note{Seq: locked.Seq, Hash: locked.Hash, Waived: slices.Max(append(s.seals.Handovers.After(0).Waived(), 0))}
+		m.sure, m.unsaved, m.note = true, true, Note{Seq: locked.Seq, Hash: locked.Hash, Abstains: slices.Max(append(s.seals.Handovers.After(0).Waived(), s.firstSeat(s.own.Keys...)))}
 	}
 }
 
@@ -84,7 +92,7 @@ func (s *Sealer) isVouchedFor() bool {
 		return s.own.CaughtUp
 	case s.missesFormerValidators():
 		return false
-	case s.own.Undivided && !s.SignedElsewhere(): // or sealing would end for good once a third of the hosts had been replaced together
+	case s.own.Undivided && !s.SignedElsewhere() && !s.gotFormerKey(): // or sealing would end for good once a third of the hosts had been replaced together
 		return true
 	}
 	// Until the handover, the new committee's pledges say nothing of what the former one has sealed.
@@ -93,6 +101,25 @@ func (s *Sealer) isVouchedFor() bool {
 	}
 	return s.own.CaughtUp && slices.ContainsFunc(s.recent(0), func(b *block) bool {
 		return b.Seq > s.memory.rejoinedAt && s.gather(chain.StagePledge, b) != nil // We have signed none of those.
+	})
+}
+
+// firstSeat returns the first epoch in which any of the keys has a seat, or else the latest.
+func (s *Sealer) firstSeat(keys ...chain.PrivateKey) chain.Epoch {
+	for _, c := range s.network.Committees() {
+		for _, key := range keys {
+			if _, ok := c.SeatOf(key.Public()); ok {
+				return c.Epoch
+			}
+		}
+	}
+	return s.network.Epoch
+}
+
+// gotFormerKey reports whether the process has been given a key of an earlier committee since it started, and so perhaps since it was found to be new.
+func (s *Sealer) gotFormerKey() bool {
+	return slices.ContainsFunc(s.own.Keys, func(key chain.PrivateKey) bool {
+		return !slices.Contains(s.memory.firstKeys, key.Public()) && s.firstSeat(key) < s.network.Epoch
 	})
 }
 

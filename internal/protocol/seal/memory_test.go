@@ -153,3 +153,26 @@ func TestKnownIssueAHandoverCannotDoWithoutADeadValidatorAndALostNote(t *testing
 	}
 	knownissue.Expect(t, "two votes are too few for a waiver", len(m.Seals().Handovers.To(1).Votes) == 2 && m.Seals().Latest().Seq() == 0)
 }
+
+// Keys 2 and 3 may have sealed another side. The newcomer has replaced 3, and 2 still has its seat.
+func TestANewcomerDoesNotHandOverWithAFormerKeyThatItGetsLater(t *testing.T) {
+	for _, former := range []chain.Validator{2, 3} {
+		b := newTable(t)
+		m, old, edit := b.members[3], b.ValidatorKeys[former], b.Rekey(3)
+		b.chain.ChangeValidators(edit)
+		m.Sealer, m.undivided, m.keys = seal.New(m.Reader, m, seal.Note{}), true, []chain.PrivateKey{b.KeyOf(edit.Key)}
+		b.members[2].down, b.members[1].down = true, former == 2
+		if b.run(); former == 2 { // With the vote of 3, the newcomer is sure before it gets the key.
+			if err := m.Seals().Handovers.Take(&chain.Handover{Epoch: 1, Votes: b.chain.Handover(1, 4).Votes[3:]}); err != nil {
+				t.Fatal(err)
+			}
+			b.run()
+		}
+		m.keys = append(m.keys, old)
+		b.run()
+		m.Sealer, m.undivided = seal.New(m.Reader, m, m.Note()), false
+		if b.run(); m.Seals().Handovers.To(1).Has(former) {
+			t.Errorf("it has handed over with key %d", former)
+		}
+	}
+}

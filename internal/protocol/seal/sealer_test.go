@@ -31,6 +31,8 @@ type member struct {
 	sent  [][]byte
 	// undivided is as in seal.Standing.
 	undivided bool
+	// keys, if not nil, replace those of its seat.
+	keys []chain.PrivateKey
 	// These are its faults.
 	down, rejoining, diskHangs, deaf, forges bool
 	stopsAt                                  uint64
@@ -64,7 +66,11 @@ func (m *member) Send(to chain.Validator, _ wire.Class, message []byte) {
 func (m *member) step() {
 	inbox := m.inbox
 	m.inbox = nil
-	m.Step(m.table.now, seal.Standing{Keys: m.table.ValidatorKeys[m.index:][:1], CaughtUp: !m.rejoining, Undivided: m.undivided, Committed: m.Locked().Header.Seq}, inbox)
+	keys := m.keys
+	if keys == nil {
+		keys = m.table.ValidatorKeys[m.index:][:1]
+	}
+	m.Step(m.table.now, seal.Standing{Keys: keys, CaughtUp: !m.rejoining, Undivided: m.undivided, Committed: m.Locked().Header.Seq}, inbox)
 	if !m.diskHangs && m.BeginSync() {
 		m.Synced()
 	}
