@@ -106,8 +106,8 @@ func (w *draftWaiverCommand) Run(ctx context.Context, out io.Writer) error {
 func (w *draftWaiverCommand) firstIncomplete(ctx context.Context, network *chain.Network) (*chain.Handover, error) {
 	known := make([]chain.Handovers, len(w.Node))
 	failures := w.eachNode(ctx, func(ctx context.Context, i int) error {
-		answer, err := w.testimony(ctx, w.Node[i], chain.MaxEpoch)
-		known[i] = answer.Incomplete
+		answer, err := w.testimony(ctx, w.Node[i], 0)
+		known[i] = slices.Concat(answer.Handovers, answer.Incomplete)
 		return err
 	})
 	if !slices.Contains(failures, nil) {

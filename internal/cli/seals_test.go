@@ -53,11 +53,17 @@ func TestAWaiverCountsTheVotesThatAnyNodeHas(t *testing.T) {
 	defer c.Close()
 	reader, validator := c.Nodes[0], c.Nodes[1]
 	validator.ChangeValidators(c.Rekey(1))
+	validator.ChangeValidators(c.Rekey(2))
 	validator.Finalize()
 	reader.Follow(validator.Node)
 	draft := []string{"act", "draft", "waiver", "--out", filepath.Join(t.TempDir(), "waiver.act"), "--node", strings.Join(c.URLs(), ",")}
-	succeed(t, validator.Seals().Handovers.Take(validator.Handover(1, 1)))
-	if err := run(t.Context(), draft, io.Discard); err == nil || !strings.Contains(err.Error(), "only 1 of") {
-		t.Errorf("the draft gives %v", err)
+	for _, step := range []struct {
+		votes int
+		want  string
+	}{{1, "only 1 of the 4 validators before epoch 1"}, {3, "before epoch 2"}} {
+		succeed(t, validator.Seals().Handovers.Take(validator.Handover(1, step.votes)))
+		if err := run(t.Context(), draft, io.Discard); err == nil || !strings.Contains(err.Error(), step.want) {
+			t.Errorf("with %d votes, the draft gives %v", step.votes, err)
+		}
 	}
 }

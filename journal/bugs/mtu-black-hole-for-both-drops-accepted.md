@@ -12,7 +12,7 @@
 
 **Below 1,200 bytes** the stall lasted as long as the fault, since each new connection's handshake was lost too. Smaller segments everywhere would cost every network more.
 So a validator dials with packets of 576 bytes only while its datagrams show the path to be faulty. That connection sends twice the packets, [until an ordinary one gets through](a-pause-left-links-with-small-packets.md).
-An independent test found that a new process, which has no datagrams yet, still never connected. It now tries small packets for its live link after a handshake has stalled.
+An independent test found that a new process, which has no datagrams yet, still never connected. It now tries small packets after a handshake has stalled.
 With a limit of 1,000 bytes for 8 s at 300 payments a second, in one run each, drops fell from 144 to 46, refusals from 1,694 to 412, and the slowest verdict from 2.8 to 1.7 s.
 
 **Still open:** the first second and a half, until the stalled connections are given up. A connection that an older build has dialled, or that a proxy ends, is not limited. Nor does one shrink if only the other end's packets are lost.

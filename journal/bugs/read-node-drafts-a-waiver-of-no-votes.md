@@ -7,6 +7,7 @@
 **Cause.** It asked only that node, which has no votes of an incomplete handover.
 
 **Fix.** It asks all nodes, and merges the votes that verify. A refusal says to name the validators.
+At first it merged only incomplete handovers. A read node that lacked a complete one then hid the next, as another independent test showed.
 
 **Cost.** The draft waits for nodes that do not answer, up to their timeout.
 

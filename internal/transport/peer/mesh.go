@@ -176,8 +176,8 @@ func (m *Mesh) keepDialling(ctx context.Context, r *remote, purpose purpose) {
 		// Both purposes dial side by side, because a validator that returns needs history at once.
 		if id := m.identity.Load(); id.leases[r.index] != nil {
 			conn, err := m.dial(r.dialContext(ctx, triesSmall), id, r.index, purpose)
-			// A path cannot show its fault before the first live link. But the peer may only be paused, so bulk waits for that verdict.
-			triesSmall = !triesSmall && purpose == live && errors.Is(err, errStalled)
+			// A path cannot show its fault before the first live link, nor without datagrams.
+			triesSmall = !triesSmall && errors.Is(err, errStalled)
 			if err == nil {
 				if complaint, refusals = "", 0; m.serve(id, conn) {
 					continue
