@@ -574,20 +574,29 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 
 - [A broken answer failed the whole call](a-broken-answer-failed-the-whole-call.md)
 - [A browser stayed offline after an outage](a-browser-stayed-offline-after-an-outage.md)
+- [A burst into a frozen node outran the hedges](a-burst-outran-the-hedges.md)
+- [A busy lane kept accepted payments past their last slot](a-busy-lane-kept-what-it-had-accepted.md)
+- [A changed payout proved every earlier row](a-changed-payout-proved-every-row.md)
 - [A decline left an earlier attempt alive](a-decline-left-an-earlier-attempt-alive.md)
 - [A false position stopped a subscription for good](a-false-position-ended-a-subscription.md)
 - [A held-up transfer could follow its refusal](a-held-up-transfer-followed-its-refusal.md)
 - [A lagging node denied a new key for good](a-lagging-node-denied-a-new-key.md)
+- [An overloaded chain skipped a slot, and dropped all that was due in it](a-late-chain-skipped-a-slot.md)
 - [A validator fetched nothing for three seconds after its link had recovered](a-late-source-stays-failed.md)
+- [A link's decline takes 23 s, and its prompt had only 20](a-links-decline-took-23-seconds.md)
 - [A node with a short history hid a decline](a-new-node-hid-a-decline.md)
 - [A node can hide a freeze beside a proven balance](a-node-can-hide-a-freeze.md)
 - [A node's answer switched one of the SDK's checks off](a-nodes-answer-switched-a-check-off.md)
+- [A pause left a validator's links with small packets](a-pause-left-links-with-small-packets.md)
 - [A devnet could pick a port that browsers and Node refuse](a-port-that-fetch-refuses.md)
 - [The README's wallet paid a printed code twice](a-printed-code-was-paid-again.md)
+- [A proposer dropped a sub-block that all the others held](a-proposer-went-by-an-owners-old-status.md)
 - [A provisional release allowed a new request](a-provisional-release-allowed-a-new-request.md)
 - [A receipt from before a snapshot was never sealed](a-receipt-before-a-snapshot-was-never-sealed.md)
 - [A released gate refused a new phone](a-released-gate-refused-a-new-phone.md)
 - [A request is paid twice across the switch to version 3](a-request-is-paid-twice-across-the-switch.md)
+- [Rows that another run had paid were called unpaid](a-rivals-rows-were-called-unpaid.md)
+- [A row's receipt without a seq spoiled later reads](a-row-without-a-seq-spoiled-later-reads.md)
 - [A sealed request of an ended chain was only final](a-sealed-request-of-an-ended-chain-was-only-final.md)
 - [A second flag replaced the first](a-second-flag-replaced-the-first.md)
 - [A slow stream was never marked stale](a-slow-stream-was-never-stale.md)
@@ -603,36 +612,48 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [A sealed history failed while sealing was paused](all-history-fails-while-sealing-is-paused.md)
 - [One attempt's fate was taken for its request's](an-attempt-was-taken-for-its-request.md)
 - [An expiry rested on one node's word](an-expiry-rested-on-one-node.md)
+- [An offline attempt expired with its link](an-offline-attempt-expired-with-its-link.md)
 - [An old program paid a saved split again](an-old-program-paid-a-saved-split-again.md)
+- [Announcing a successor again renewed its first start](announcing-again-renews-a-first-start.md)
 - [After a cold start, a change that had taken effect was called refused](applied-change-is-called-refused-after-a-cold-start.md)
 - [An archive on its backup never got back what its bucket held](archive-on-its-backup-never-gets-its-buckets-history.md)
+- [The audit called a true refusal wrong](audit-calls-a-true-refusal-wrong.md)
+- [The audit signed changes of keys for a version that it had guessed](audit-guesses-a-keyrings-version.md)
 - [A revocation made an earlier authorization good](authorization-for-a-version-to-come.md)
 - [A stranger's backlogs starved a shop that resumed](backlogs-starve-a-resuming-shop.md)
+- [A backup from before the upgrade resumed a withdrawn token's endpoint](backup-from-before-the-upgrade-resumes-an-endpoint.md)
 - [An importer could not read camt.053 statements](camt-importer-cannot-read-statements.md)
 - [A capture built on a step that was then revoked](capture-of-all-takes-less-after-a-revocation.md)
 - [A capture with other parts passed for a repeat](capture-with-other-parts-passed-for-a-repeat.md)
 - [Several checks could not fail](checks-that-could-not-fail.md)
 - [A slow payout hung for minutes after a failure](closed-client-goes-on-with-a-slow-payout.md)
 - [A copy of a bucket refilled a folder from an earlier save](copied-bucket-refills-from-an-earlier-save.md)
+- [One crash stranded a restart that had begun with emptied disks](crash-strands-a-restart-that-had-begun.md)
 - [The chain needed an order if its processes crashed just as the members changed](crashes-as-members-change-need-an-order.md)
 - [A damaged segment made an archive exit at every start](damaged-segment-makes-an-archive-crash-for-ever.md)
 - [An index answered while `pg_restore --data-only` was loading its rows](data-only-restore-goes-unnoticed.md)
 - [A node whose `data` was a file was restarted for ever](data-that-is-a-file-restarts-for-ever.md)
 - [A stranger's waits and declines delayed other tills](declines-wake-a-strangers-waits.md)
-- [After a drop, sums of refunds were too low without saying so](drop-changes-later-refund-totals.md)
+- [The devnet's till went on showing "Paid" after a revocation](devnets-till-shows-a-revoked-payment.md)
+- [After a drop, sums of refunds were too low](drop-changes-later-refund-totals.md)
 - [A drop forgot the hold of a kept capture](drop-forgets-the-hold-of-a-kept-capture.md)
 - [A payout's dry run passed an odd amount](dry-run-passes-odd-amounts.md)
 - [Each tap signed every earlier decline again](each-tap-signs-every-earlier-decline.md)
 - [A WebSocket that opened before its token was listed stayed a stranger's](early-socket-stays-a-strangers.md)
 - [A backup without any block verified](empty-backup-verifies.md)
 - [An ended chain's archive said for ever that a block was missing](ended-archive-misses-a-block-for-ever.md)
+- [An ended node's answer never said `revoked`](ended-node-omits-revoked.md)
+- [An ended successor called its parent's payment expired](ended-successor-calls-its-parents-payment-expired.md)
 - [An endpoint that named no token outlived its shop's token](endpoint-outlives-its-token.md)
+- [Two equal Ethereum payments both succeeded, and one was made](equal-transfers-merge.md)
 - [An error repeated a PIN](error-repeats-a-pin.md)
 - [An estimate passed transfers that were sure to be declined](estimate-passes-doomed-transfers.md)
 - [ethers failed a transfer that executed, and waited on for one that was dropped](ethers-fails-a-transfer-that-executes.md)
+- [The manual's advice for ethers 6 could end the app's process](ethers-nonce-manager-ends-the-process.md)
 - [`evidence collect` convicted nobody if the sides had not met](evidence-misses-sides-that-never-met.md)
 - [The example shops and the tutorial overlooked a part of a split](examples-overlook-a-part-of-a-split.md)
 - [An expired certificate replaced a good one](expired-certificate-replaces-a-good-one.md)
+- [An expired key read an ended chain for ever](expired-key-reads-an-ended-chain.md)
 - [An expired login hid deposits](expired-login-hides-deposits.md)
 - [The explorer called a closed hold "held"](explorer-calls-a-closed-hold-held.md)
 - [The explorer hid what an index does not hold](explorer-hides-not-held.md)
@@ -643,8 +664,11 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [An export switched the version of the protocol](export-switched-the-version.md)
 - [A false signer made honest read nodes ban each other](false-signer-makes-honest-nodes-ban-each-other.md)
 - [`resume` went on from less than a running read node held](first-begins-a-second-chain.md)
+- [`resume --first` began a chain again, however old it was](first-start-never-expires.md)
+- [A flipped bit in an archive's manifest spoilt every later save](flipped-bit-in-the-manifest-spoils-every-save.md)
 - [A flipped bit on an archive's disk replaced the bucket's good copy](flipped-bit-on-the-disk-replaces-the-buckets-good-copy.md)
 - [The time of forged sends revealed a key's budget](forged-sends-reveal-a-keys-budget.md)
+- [A former key that was loaded later sealed a second side](former-key-loaded-later-seals-a-second-side.md)
 - [A group's fresh file leaked earlier webhooks, and withheld Ethereum's blocks](fresh-group-file-counts-as-half-written.md)
 - [A gap in the history hid an earlier request](gap-hides-an-earlier-request.md)
 - [An edit of a group paused the operator's endpoint](group-edit-pauses-the-operators-endpoint.md)
@@ -652,8 +676,12 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [A half-upgraded chain resumed from less than was locked](half-upgraded-chain-resumes-from-less-than-was-locked.md)
 - [A held-up authorization undid a revocation](held-up-authorization-undoes-a-revocation.md)
 - [A removal that was held up took the next guardian](held-up-removal-takes-the-next-guardian.md)
+- [A history of one month denied a reference of another](history-by-month-denies-a-reference.md)
 - [In a backlog, `hold.expired` got a lower sequence than `hold.placed`](hold-expired-comes-before-hold-placed.md)
+- [After an adoption, `hold.expired` came again with its old id and other figures](hold-expired-keeps-its-id-with-other-figures.md)
 - [A hold was placed that could not be captured](hold-for-a-frozen-part-is-placed.md)
+- [A retry of one Ethereum transfer was refused as a second payment](honest-retry-is-taken-for-a-twin.md)
+- [Hosts had a fixed time to get ready](hosts-had-a-fixed-time-to-start.md)
 - [An X25519 key in an HSM got an address](hsm-x25519-key-gets-an-address.md)
 - [A hung store held up recent history](hung-store-holds-up-recent-history.md)
 - [An index never saw another seal](index-never-sees-another-seal.md)
@@ -664,8 +692,12 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [An ended node had no receipt for a kept act in its last, open block](kept-act-in-open-block-has-no-receipt.md)
 - [A successor called a kept change of operators lost](kept-act-is-called-lost.md)
 - [`key retire` destroyed a key that a handover still needed](key-is-retired-before-its-handover.md)
+- [A key that is lost during a restart ends the chain](key-lost-in-a-restart-ends-the-chain.md)
+- [A key outlived the stolen key that had added it](key-outlives-the-key-that-added-it.md)
+- [Chain time stepped back after a cold start](known-clock-steps-back-after-a-cold-start.md)
 - [Verdicts are late when all uplinks shrink to 0.4 Mbit/s](known-full-links-late-verdicts.md)
 - [An index that was upgraded late lacked signers and reasons](known-late-index-lacks-signers-and-reasons.md)
+- [An Ethereum library times out, and its transfer then executes](known-library-times-out-before-its-transfer.md)
 - [Lanes refuse with room to spare when all delays grow by 100 ms](known-longer-route-refuses.md)
 - [Many addresses with a few connections each fill a node](known-many-addresses-fill-a-node.md)
 - [An old index called a paid tip expired](known-old-index-calls-a-paid-tip-expired.md)
@@ -675,10 +707,14 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [An old till was stopped by another till's request](known-old-till-too-old-for-an-expired-request.md)
 - [A key that could only refund paid anybody any amount](known-refund-key-pays-anybody.md)
 - [A refund built by hand exceeded its payment](known-refunds-exceed-the-payment.md)
+- [One lost disk stranded a restart](known-restart-loses-its-base.md)
+- [A second chain's payment executed in the first](known-second-chains-payment-executes.md)
 - [Verdicts are late while a validator rejoins on slow disks](known-slow-disks-late-verdicts.md)
 - [Payments are dropped when links begin to lose packets of over 1,000 bytes](known-small-mtu-drops-accepted.md)
 - [An upstream can invent a refusal](known-upstream-invents-a-refusal.md)
+- [A validator that returned as sealing paused got the last seal late](last-seal-comes-late.md)
 - [One validator's longer freeze dropped accepted payments](late-freeze-drops-accepted-payments.md)
+- [An order that was heard late made a key count as new](late-order-makes-a-key-new.md)
 - [The ledger paid a part that a node had invented](ledger-pays-an-invented-part.md)
 - [A refusal stated a private balance](listed-payee-key-reads-private-balance.md)
 - [Logins went by a replaced certificate](logins-go-by-the-replaced-certificate.md)
@@ -699,16 +735,21 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [The index's migration dropped an operator's own tables](migration-drops-tables-that-it-did-not-make.md)
 - [A missing group hid deposits](missing-group-hides-deposits.md)
 - [A mistyped bucket left the volumes in two places](mistyped-bucket-splits-the-volumes.md)
+- [A narrow path without UDP halted the chain](narrow-path-without-udp-halts.md)
 - [A nested genesis cost a node 350 MiB](nested-genesis-costs-350-mib.md)
+- [A new data folder's own name was not synced](new-folders-name-is-not-synced.md)
 - [A new index refused for good to watch a request](new-index-refuses-to-watch-a-request.md)
 - [A new key was forbidden despite `not_before`](new-key-is-forbidden-despite-not-before.md)
 - [New keys freed a validator to seal a second side](new-keys-vouch-for-a-second-sealed-side.md)
 - [A merchant's first sale got no webhook if it came just after the merchant joined its group](new-members-first-sale-is-never-announced.md)
+- [A newcomer that had waited on a backup did not seal](newcomer-on-a-backup-stops-sealing.md)
 - [Newcomers that were started after the act counted as lost disks](newcomers-that-start-late-count-as-lost-disks.md)
 - [No alert said that an archive had given up signed payments](no-alert-for-lost-signed-payments.md)
+- [A revocation answered "no such key", yet removed a till and the guardian](no-such-key-removes-tills-and-guardian.md)
 - [A node with frozen streams said that it was ready](node-with-frozen-streams-is-ready.md)
 - [An old answer took a proven balance back](old-answer-takes-a-proven-balance-back.md)
 - [An ended chain's node of 0.2.0 had a kept act called lost](old-node-has-a-kept-act-called-lost.md)
+- [The `resume` of 0.2.0 needed no `--at-least` at a new validator](old-resume-skips-at-least.md)
 - [An old statement booked splits wrongly after a reconnect](old-statement-misbooks-after-a-reconnect.md)
 - [An old till called a paid request expired after a halt](old-till-calls-a-paid-request-expired-after-a-halt.md)
 - [The old verify called a sound chain false](old-verify-calls-a-sound-chain-false.md)
@@ -732,6 +773,8 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [One node had a capture refused that had been made](one-node-refuses-a-capture-that-was-made.md)
 - [One node could say that an act took effect](one-node-says-an-act-took-effect.md)
 - [With the index down, one node called an open hold closed](one-node-still-calls-an-open-hold-closed.md)
+- [One node could stretch what a client signed](one-node-stretched-the-time.md)
+- [One stray point divided a payroll by a thousand](one-stray-point-divides-a-payroll.md)
 - [A server on a public address showed every account by default](open-to-all-by-default.md)
 - [In an overload, a repeat of a paid purchase was refused](overload-refuses-a-paid-purchase.md)
 - [The pages called holds, releases and changes of keys "paid"](pages-call-paid-what-paid-nobody.md)
@@ -754,11 +797,16 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [A wallet without a login never saw that its transfer was replaced](private-wallet-never-sees-its-replacement.md)
 - [A proxy's page with status 202 passed for an empty bucket](proxys-202-crashes-an-archive.md)
 - [A proxy's 404 was taken for lost history](proxys-404-is-taken-for-lost-history.md)
+- [The draft of a waiver counted only the first node's votes](read-node-drafts-a-waiver-of-no-votes.md)
 - [An endpoint that was added again with a token went on after the token's withdrawal](readded-endpoint-still-leaks-after-withdrawal.md)
+- [A key that was added again sealed a second side](readded-key-seals-a-second-side.md)
+- [The README's wallet was stuck after one scan](readme-wallet-is-stuck-after-one-scan.md)
 - [A rebuilt index resumed an endpoint whose token was withdrawn](rebuilt-index-resumes-a-withdrawn-endpoint.md)
 - [A `record-dir` inside `data` protected nothing](record-dir-inside-data-loses-final-payments.md)
+- [A guardian's recovery fell due in a halt](recovery-falls-due-in-a-halt.md)
 - [A login at an index went by the device's clock](refund-at-a-private-index-needs-the-devices-clock.md)
 - [One address's refused connections closed everybody's](refused-connections-close-others.md)
+- [A consent began a restart for the second time](rekeyed-consenter-restarts-again.md)
 - [The SDK's relay hid a kept purchase in a successor](relay-in-a-successor-hid-a-kept-purchase.md)
 - [0.2.0 called an ended folder damaged, and set its history aside](released-node-calls-an-ended-folder-damaged.md)
 - [A wallet of 0.2.0 went on paying after the switch](released-wallet-pays-on-after-the-switch.md)
@@ -772,10 +820,12 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [A repeated refund or capture at `sealed` stayed undecided](repeated-sealed-refund-stays-undecided.md)
 - [In a successor, `request.paid` gave a wrong block and seq](request-paid-has-a-wrong-block-in-a-successor.md)
 - [A restart forgot 410 and `Retry-After`](restart-forgets-an-endpoints-pause.md)
+- [An index that restarted while cut off forgot when a group was edited](restart-in-a-cut-forgets-a-groups-edit.md)
 - [The submitter's key was deleted before a restart was safe](restart-key-is-deleted-too-soon.md)
 - [A group's edit counted from where the index had got](restart-tells-a-group-a-newcomers-past.md)
 - [A restart waited for a new key that never ran](restart-waits-for-every-new-key.md)
 - [A chain that had been restarted could not tell what its successor kept](restarted-chain-cannot-tell-what-is-kept.md)
+- [A newcomer that restarted before its first vote did not seal](restarted-newcomer-stops-sealing.md)
 - [After a restore, a revoked payment stayed announced](restore-loses-a-revocation.md)
 - [A restore under another name lost a revocation](restore-under-another-name-loses-a-revocation.md)
 - [A restored endpoint missed a successor's first payments](restored-endpoint-misses-a-successors-payments.md)
@@ -799,20 +849,27 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [History that a node had set aside never came back](set-aside-history-never-comes-back.md)
 - [A shared bucket refilled an archive without what it had vouched for](shared-bucket-refills-an-archive-without-what-it-vouched-for.md)
 - [A crowd of shops stayed behind after their read node's restart](shops-stay-behind-after-a-read-nodes-restart.md)
+- [A signed report did not cover its validator's epochs](signed-report-omits-its-epochs.md)
 - [A silent node stalled a corrected payout](silent-node-stalls-a-corrected-payout.md)
 - [An index with `--skip-past` said that earlier payments do not exist](skipped-past-gives-a-false-no.md)
 - [Two addresses could keep an index from answering anybody](slow-queries-silence-an-index.md)
+- [A slow signer could not finish a payout](slow-signer-cannot-finish-a-payout.md)
 - [Each retry of a split's refund paid again](split-is-refunded-again-and-again.md)
 - [An index that could write only to its own folder gave no large totals](sqlite-sorts-need-a-temporary-folder.md)
 - [A stale index called an ended hold held](stale-index-calls-an-ended-hold-held.md)
+- [A standby host hid a lost majority](standby-host-hides-a-lost-majority.md)
+- [A standby host sealed a second side](standby-host-seals-a-second-side.md)
 - [A starting node hid a halt](starting-node-hides-a-halt.md)
 - [`status` passed nodes of different chains](status-passes-different-chains.md)
+- [The manual's cure for chain time that is ahead changed nothing](stop-does-not-mend-time-that-is-ahead.md)
 - [A stranger silenced all subscriptions of a node](stranger-silences-all-subscriptions.md)
 - [A successor called its parent's final transfer pending](successor-calls-a-kept-transfer-pending.md)
 - [Adopting a successor cancelled true `request.paid` and `request.expired` messages for good](successor-cancels-the-end-of-a-request.md)
 - [A successor refused the epoch that the manual prescribed](successor-refuses-the-documented-epoch.md)
 - [A successor set chain time back, which revived expired keys and undid a recovery](successor-sets-chain-time-back.md)
+- [In a successor, a statement from a node lacked the ended chain](successors-statement-leaves-out-the-past.md)
 - [The switch to version 3 could page that sealing had paused](switch-pages-that-sealing-has-paused.md)
+- [At a read node, viem's synchronous send still timed out without a hash](sync-send-at-a-read-node-times-out.md)
 - [A test stopped two validators whose reports its export needed](test-of-twins-stopped-two-reporters.md)
 - [The devnet's till used an order number twice](till-repeats-order-numbers.md)
 - [A token was held to its address's connections](token-is-held-to-its-addresses-connections.md)
@@ -824,10 +881,12 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [Two slips in a restart could undo final blocks](two-slips-in-a-restart-undo-final-blocks.md)
 - [A second successor could be signed](two-successors-double-the-money.md)
 - [An unsigned act halted a half-upgraded chain](unsigned-act-halts-a-half-upgraded-chain.md)
+- [A stolen key that had revoked itself left the thief a key and a guardian](vanished-key-leaves-grandchildren.md)
 - [`verify` counted holds as issued money](verify-counts-holds-as-issued-money.md)
 - [`verify` passed a bucket that had lost a volume which the disk still had](verify-misses-a-lost-object-that-is-still-local.md)
 - [`verify` passed a bucket that could not refill a disk](verify-passes-a-bucket-that-cannot-refill-a-disk.md)
 - [`verify` passed an ended archive that lacked kept blocks](verify-passes-an-ended-archive-that-lacks-kept-blocks.md)
+- [In a halt, viem's synchronous send timed out without a hash](viems-sync-send-times-out-without-a-hash.md)
 - [A watched link of an ended chain got no `request.expired` for up to 90 days](watched-request-outlives-its-chain.md)
 - [A watcher without credentials missed its deposits](watcher-without-credentials-misses-deposits.md)
 - [A list of pauses in the file of settings counted nanoseconds](webhooks-backoff-in-the-file-counts-nanoseconds.md)

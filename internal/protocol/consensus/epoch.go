@@ -54,6 +54,7 @@ func (s *seat) nextKey(inUse chain.PrivateKey) fingerprint {
 // AddKey gives the validator a key, which it uses whenever the committee names that for its seat.
 func (c *Core) AddKey(key chain.PrivateKey) {
 	c.seat.keys, c.seat.addedAt, c.News = append(c.seat.keys, key), c.Now, true
+	c.election.NoteKey(key.Public())
 	c.noteKey()
 	c.followEpoch()
 	c.takeSeat()
@@ -89,8 +90,6 @@ func (c *Core) noteOpenEpoch() {
 // keyCameFirst reports whether we had the latest key before our epoch ended. The majority's word
 // may be a heartbeat older than the key, which is too short a time for another machine to have used that.
 func (s *seat) keyCameFirst() bool { return s.addedAt <= s.openAt+health.SilenceLimit }
-
-func (s *seat) holds(public chain.PublicKey) bool { return s.find(public) >= 0 }
 
 func (s *seat) find(public chain.PublicKey) int {
 	return slices.IndexFunc(s.keys, func(key chain.PrivateKey) bool { return key.Public() == public })

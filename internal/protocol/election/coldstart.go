@@ -18,8 +18,8 @@ type Host struct {
 	OnceLocked uint64
 	// MarkerLifetime, if not 0, replaces the protocol's. All validators must have the same.
 	MarkerLifetime time.Duration
-	// Holds reports whether the process has a key, be it in use or not.
-	Holds func(chain.PublicKey) bool
+	// Keys are all that the process has, in use or not.
+	Keys []chain.PublicKey
 }
 
 // Lifetime returns how long a sync marker counts after it was last renewed. It must end, because a validator that
@@ -102,9 +102,9 @@ func (e *Election) Resume(order recovery.Order) error {
 		return err
 	}
 	if order.First {
-		e.takeOrder(evidence.RollToOrder(), 0) // nobody has a marker yet
+		e.takeOrder(evidence.RollToOrder(), 0, e.epochHasRun()) // nobody has a marker yet
 	} else {
-		e.takeOrder(evidence.RollToOrder(), e.MarkerLifetime())
+		e.takeOrder(evidence.RollToOrder(), e.MarkerLifetime(), e.epochHasRun())
 	}
 	return nil
 }
@@ -125,16 +125,16 @@ func (c *coldStart) noteBoots() {
 	}
 }
 
-func (e *Election) takeOrder(roll recovery.Roll, freeze time.Duration) {
-	e.ordered, e.consented, e.News = roll, chain.Hash{}, true
-	e.Freeze.Extend(e.Now, freeze)
-	newcomer := recovery.IsNewcomer(e.Network, e.Self)
+func (c *coldStart) takeOrder(roll recovery.Roll, freeze time.Duration, epochHasRun bool) {
+	c.ordered, c.consented, c.News = roll, chain.Hash{}, true
+	c.Freeze.Extend(c.Now, freeze)
+	newcomer := recovery.IsNewcomer(c.Network, c.Self)
 	// The order that begins an epoch has no freeze. Nor has any other, if it is heard late enough.
-	if freeze == 0 && !e.epochHasRun() && (newcomer || e.Network.Restarted()) {
-		e.log.Trust = max(e.log.Trust, chainlog.DiskUnproven) // it has lost nothing of this epoch
-		e.noteNewKey()
+	if freeze == 0 && !epochHasRun && (newcomer || c.Network.Restarted()) {
+		c.log.Trust = max(c.log.Trust, chainlog.DiskUnproven) // it has lost nothing of this epoch
+		c.noteNewKey()
 	}
-	e.Logger.Info("making a cold start on the operators' order")
+	c.Logger.Info("making a cold start on the operators' order")
 }
 
 // epochHasRun reports whether we, or any peer that we have heard from, show that the epoch may have had a leader.
@@ -149,12 +149,12 @@ func (e *Election) epochHasRun() bool {
 }
 
 // hearReport takes an order that covers the processes we know, and the freeze that we may have missed or forgotten.
-func (e *Election) hearReport(r recovery.Report) {
-	freeze := min(r.FrozenFor, e.MarkerLifetime())
-	if r.Ordered != 0 && r.Ordered != e.ordered && e.covers(r.Ordered) {
-		e.takeOrder(r.Ordered, freeze)
-	} else if e.log.Trust != chainlog.DiskRejoined {
-		e.Freeze.Extend(e.Now, freeze)
+func (c *coldStart) hearReport(r recovery.Report, epochHasRun func() bool) {
+	freeze := min(r.FrozenFor, c.MarkerLifetime())
+	if r.Ordered != 0 && r.Ordered != c.ordered && c.covers(r.Ordered) {
+		c.takeOrder(r.Ordered, freeze, epochHasRun())
+	} else if c.log.Trust != chainlog.DiskRejoined {
+		c.Freeze.Extend(c.Now, freeze)
 	}
 }
 
@@ -167,7 +167,7 @@ func (e *Election) reviewColdStart() {
 	}
 	if e.consented != (chain.Hash{}) && e.consented == e.Network.BegunBy() && slices.Contains(recovery.Openers(e.Network), e.Self) {
 		if evidence := e.evidence(e.credible()); evidence.Complete() && !e.epochHasRun() {
-			e.takeOrder(evidence.RollToOrder(), 0)
+			e.takeOrder(evidence.RollToOrder(), 0, false)
 		}
 	}
 	if e.Network.Protocol.Rules().ColdStartOrders {

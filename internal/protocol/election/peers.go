@@ -122,7 +122,7 @@ func (e *Election) Hear(from chain.Validator, s *State, receipt Receipt, report 
 	before := e.peers.states[from]
 	e.peers.states[from], e.peers.reports[from] = *s, report
 	e.hearReceipt(from, receipt)
-	e.hearReport(report)
+	e.hearReport(report, e.epochHasRun)
 	if before.Trust == chainlog.DiskProven && s.Trust < before.Trust {
 		e.reviewFence()
 	}

@@ -17,13 +17,17 @@ type undivided struct {
 	count  int
 }
 
+// NoteKey is called when the process is given a further key.
+func (c *coldStart) NoteKey(key chain.PublicKey) { c.host.Keys = append(c.host.Keys, key) }
+
 // noteNewKey is called if this process is older than the epoch's first leader.
 // A key that is added again is not new: it would sign the handover of its former committee, and may have sealed another side there.
-func (e *Election) noteNewKey() {
-	hadSeat := slices.ContainsFunc(e.Network.Committees(), func(c *chain.Committee) bool {
-		return c.Epoch < e.Network.Epoch && slices.ContainsFunc(c.Voters(), func(v chain.Validator) bool { return e.host.Holds(c.Key(v)) })
+func (c *coldStart) noteNewKey() {
+	hadSeat := slices.ContainsFunc(c.Network.Committees(), func(past *chain.Committee) bool {
+		isOurs := func(v chain.Validator) bool { return slices.Contains(c.host.Keys, past.Key(v)) }
+		return past.Epoch < c.Network.Epoch && slices.ContainsFunc(past.Voters(), isOurs)
 	})
-	e.undivided.newKey = e.undivided.newKey || !hadSeat && recovery.IsNewcomer(e.Network, e.Self)
+	c.undivided.newKey = c.undivided.newKey || !hadSeat && recovery.IsNewcomer(c.Network, c.Self)
 }
 
 // NoteVotes is called with the votes in each of a peer's statuses.
