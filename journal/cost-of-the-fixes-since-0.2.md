@@ -31,8 +31,14 @@ The first row looked like a cost of 20 ms. Bursts that are exactly a second apar
 | `--clients shipped --go-client-percent 10` | paid | 199, 201, 601, 198, 221 | 42555044 | 217, 199, 204, 202, 219 |
 | none | paid | 222, 194, 209 | 64c66e6e | 200, 195, 185 |
 | a validator is paused for 6 s | paid, after it has returned | 185, 188, 189 | 64c66e6e | 190, 188, 185 |
+| `--clients shipped --go-client-percent 10` | paid | 211, 199, 194 | 087d9270 | 199, 210, 213 |
+| none | paid | 198, 195, 198 | cf1f093f | 185, 186, 198 |
+| `--mix retail` | paid | 240, 216, 223 | cf1f093f | 226, 223, 229 |
+| `--rate 80000 --duration 8s --bursts 15000/970ms` | paid | 336, 334, 350 | cf1f093f | 334, 284, 339 |
 
 In the run that gave 601, the virtual machine waited 37 s for its host's processors, against about 1 s or less in the others.
+
+**An overload.** cf1f093f has the cures for drops in the mempool and the proposer. With `--rate 400000 --duration 8s` and no bursts, neither commit dropped a payment. The median wait was 4.8 to 5.7 s for 326af735, and 4.8 to 5.4 s for cf1f093f. Both refused a few sends needlessly, which fails a run: 38, 10 and 31, against 21, 0 and 24.
 
 **Forty validators with `--strict`,** in `proposer-dies.json`. One of the first six runs of 64c66e6e had 100 violations, and a filter on its output lost their text. That machine had waited 316 s for its host's processors. To learn what a starved run reports, each commit ran six times on 32 cores and six times on 12.
 
@@ -43,4 +49,4 @@ In the run that gave 601, the virtual machine waited 37 s for its host's process
 
 Both commits' starved runs had the same four kinds: needless refusals, dropped payments, late verdicts, and repeats that did not get their receipts. None of 64c66e6e's had a wrong balance or a lost final payment. That makes those kinds likely for the lost run, and does not prove it.
 
-**Not measured.** Each fix by itself, private nodes, overloads, an archive under load, and the further calls that a passkey's tap and a capture now make.
+**Not measured.** Each fix by itself, private nodes, an archive under load, and the further calls that a passkey's tap and a capture now make.
