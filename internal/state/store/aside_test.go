@@ -98,11 +98,10 @@ func TestAFolderThatWasSetAsideIsReadWithoutASoundDatabase(t *testing.T) {
 func TestARowThatWasReadBackOutlivesTheLog(t *testing.T) {
 	dir := t.TempDir()
 	s := mustOpen(t, dir, vfs.Default)
-	for n := range uint64(2) {
-		time.Sleep(time.Duration(n) * time.Second)
-		s.Put(Headers, n+1, []byte("header"))
-		s.Commit()
-		_, err := s.Reread(Headers, n+1)
+	for i, n := range []uint64{1, 3, 2} { // The last fills a gap.
+		time.Sleep(time.Duration(min(i, 1)) * time.Second)
+		check(t, s.Write([]Change{{Key: Key{Table: Headers, N: n}, Value: []byte("header")}}))
+		_, err := s.Reread(Headers, n)
 		check(t, cmp.Or(err, s.Sync()))
 	}
 	check(t, s.Close())

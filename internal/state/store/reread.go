@@ -32,17 +32,25 @@ type flushNote struct {
 // Strangers can ask for that, so it flushes at most once a second.
 func (s *Store) flushThrough(key Key) error {
 	switch flushed := cmp.Or(s.flushed.Load(), new(flushNote)); {
-	case key.Table != Headers && key.Table != Wholes || key.N <= flushed.through:
+	case !isBySeq(key.Table) || key.N <= flushed.through:
 		return nil
 	case time.Since(flushed.at) < time.Second:
 		return ErrUnavailable
 	}
 	_, last, _ := s.Bounds(Headers)
-	err := s.flush()
-	if err == nil {
-		s.flushed.Store(&flushNote{last, time.Now()})
+	s.flushed.Store(&flushNote{last, time.Now()}) // first, so that a write during the flush can lower it
+	return s.flush()
+}
+
+func isBySeq(t Table) bool { return t == Headers || t == Wholes }
+
+// noteUnflushed follows a write that may have filled a gap.
+func (s *Store) noteUnflushed(batch []Change) {
+	for _, change := range batch {
+		for was := s.flushed.Load(); was != nil && isBySeq(change.Table) && 0 < change.N && change.N <= was.through; was = s.flushed.Load() {
+			s.flushed.CompareAndSwap(was, &flushNote{change.N - 1, was.at})
+		}
 	}
-	return err
 }
 
 // flush writes all committed rows from memory to tables.

@@ -227,6 +227,7 @@ func (s *Store) AwaitCommit(ctx context.Context) bool {
 // Write applies one batch at once, beside the writer's. Any goroutine may call it, for rows that
 // the writer leaves alone. A crash that keeps a later Commit keeps this batch too.
 func (s *Store) Write(batch []Change) error {
+	defer s.noteUnflushed(batch)
 	return s.use("write", func() error { return s.engine.Apply(batch) })
 }
 
