@@ -11,6 +11,7 @@ type origin struct {
 	// rank is above those of all that the keyring had then.
 	rank uint64
 	// sponsors end with the key that signed. Each descends from those before it.
+	// One that was authorized again can stand twice: in its first place, and in its latest.
 	sponsors []Address
 }
 
@@ -56,21 +57,31 @@ func (s keys) originOf(ring *Keyring, key Address) origin {
 }
 
 // sponsorsThrough returns the sponsors of what a key adds, including those that have left the keyring.
-// If they are too many, an owner key sheds the latest of those, so that a thief's rotations push out only the thief's keys.
-func (s keys) sponsorsThrough(ring *Keyring, signer Address) []Address {
-	sponsors := append(slices.DeleteFunc(s.originOf(ring, signer).sponsors, func(sponsor Address) bool { return sponsor == signer }), signer)
-	if key, _ := s.find(ring, signer); key.IsOwner() && len(sponsors) > maxSponsors {
-		for i, sponsor := range slices.Backward(sponsors) {
-			if !ring.has(sponsor) {
-				return slices.Delete(sponsors, i, i+1)
-			}
+// If they are too many, an owner key sheds the latest that has left or is repeated, so that a thief's rotations push out only the thief's keys.
+func (s keys) sponsorsThrough(ring *Keyring, signer Address) (sponsors []Address) {
+	spare := -1
+	for _, sponsor := range s.originOf(ring, signer).sponsors {
+		repeated := slices.Contains(sponsors, sponsor)
+		if repeated && sponsor == signer {
+			continue
 		}
+		if repeated || !ring.has(sponsor) || spare < 0 && sponsor == signer {
+			spare = len(sponsors)
+		}
+		sponsors = append(sponsors, sponsor)
 	}
-	return sponsors
+	if key, _ := s.find(ring, signer); key.IsOwner() && len(sponsors) >= maxOwnersSponsors && spare >= 0 {
+		sponsors = slices.Delete(sponsors, spare, spare+1)
+	}
+	return append(sponsors, signer)
 }
 
-// maxSponsors is as many as an owner key can pass on.
-const maxSponsors = MaxKeys + 1
+const (
+	// maxOwnersSponsors is as many as an owner key can pass on.
+	maxOwnersSponsors = MaxKeys + 1
+	// maxSponsors leaves room for a line of limited keys below any owner key, within [MaxRecordValue].
+	maxSponsors = maxOwnersSponsors + 32
+)
 
 // newOrigin returns the record for what a change adds, given the keyring before it.
 func (s keys) newOrigin(ring *Keyring, change *KeyChange, signer Address) Record {
@@ -101,8 +112,12 @@ func (s keys) descendants(ring *Keyring, revoked, signer Address) (lost []Addres
 		trusted[key] = !suspect(origins[key])
 	}
 	goes := func(o origin) bool {
-		since := o.sponsors[slices.Index(o.sponsors, revoked)+1:]
-		return suspect(o) && !slices.ContainsFunc(since, func(key Address) bool { return trusted[key] })
+		for _, sponsor := range slices.Backward(o.sponsors) {
+			if sponsor == revoked || trusted[sponsor] {
+				return sponsor == revoked && suspect(o)
+			}
+		}
+		return false
 	}
 	for _, listed := range ring.Listed {
 		if !goes(origins[listed]) {

@@ -176,7 +176,7 @@ func (m *model) changeKeys(r wire.Receipt, signer accountKey, now uint64) (outco
 	case change.Code >= wire.SetGuardian:
 		allowed = allowed && signer.isOwner()
 	default:
-		allowed = allowed && ring.grant(change, signer, now) && (change.Code == wire.RevokeKey || len(added.sponsors) <= 65)
+		allowed = allowed && ring.grant(change, signer, now) && (change.Code == wire.RevokeKey || len(added.sponsors) <= 97)
 	}
 	switch {
 	case !allowed:

@@ -24,17 +24,21 @@ func (ring *keyring) originThrough(signer wire.Bytes) (o lineage) {
 			o.rank = max(o.rank, other.rank)
 		}
 	}
-	departed := -1
+	spare, seen := -1, map[wire.Bytes]bool{}
 	for _, sponsor := range ring.origin(signer).sponsors {
-		if _, has := ring.keys[sponsor]; !has {
-			departed = len(o.sponsors)
+		if seen[sponsor] && sponsor == signer {
+			continue
 		}
-		if sponsor != signer {
-			o.sponsors = append(o.sponsors, sponsor)
+		if _, has := ring.keys[sponsor]; !has || seen[sponsor] {
+			spare = len(o.sponsors)
 		}
+		o.sponsors, seen[sponsor] = append(o.sponsors, sponsor), true
 	}
 	if len(o.sponsors) == 65 && ring.keys[signer].isOwner() {
-		o.sponsors = slices.Delete(o.sponsors, departed, departed+1)
+		if spare < 0 {
+			spare = slices.Index(o.sponsors, signer)
+		}
+		o.sponsors = slices.Delete(o.sponsors, spare, spare+1)
 	}
 	return lineage{o.rank + 1, append(o.sponsors, signer)}
 }
@@ -59,7 +63,10 @@ func (ring *keyring) revokeDescendants(revoked, by wire.Bytes, now uint64) {
 	}
 	goes := func(name wire.Bytes) bool {
 		sponsors := ring.origin(name).sponsors
-		return !stays(name) && !slices.ContainsFunc(sponsors[slices.Index(sponsors, revoked)+1:], stays)
+		for slices.Contains(sponsors, revoked) {
+			sponsors = sponsors[slices.Index(sponsors, revoked)+1:]
+		}
+		return !stays(name) && !slices.ContainsFunc(sponsors, stays)
 	}
 	lostOwner := false
 	maps.DeleteFunc(ring.keys, func(address wire.Bytes, key accountKey) bool {

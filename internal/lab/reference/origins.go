@@ -66,16 +66,22 @@ func (r *keyring) putOrigin(name string, signer chain.Address, e *Effect) bool {
 	}
 	var sponsors []chain.Address
 	_, inherited := r.origin(string(signer[:]))
-	needsRoom := len(inherited) == 65 && !slices.Contains(inherited, signer) && r.key(signer).isOwner()
-	for _, a := range slices.Backward(inherited) {
-		if needsRoom && r.key(a) == nil {
-			needsRoom = false
-		} else if a != signer {
-			sponsors = slices.Insert(sponsors, 0, a)
+	for _, a := range inherited {
+		if a != signer || !slices.Contains(sponsors, a) {
+			sponsors = append(sponsors, a)
 		}
 	}
+	if len(sponsors) == 65 && r.key(signer).isOwner() {
+		out := slices.Index(sponsors, signer)
+		for i, a := range sponsors {
+			if r.key(a) == nil || slices.Index(sponsors, a) < i {
+				out = i
+			}
+		}
+		sponsors = slices.Delete(sponsors, out, out+1)
+	}
 	e.Put(chain.Record{Key: r.originKey(name), Owner: r.account, Value: pack(highest+1, append(sponsors, signer))})
-	return len(sponsors) < 65
+	return len(sponsors) < 97
 }
 
 // goes reports whether a key or a guardian goes with a revoked key.

@@ -7,6 +7,7 @@ import (
 	"pgregory.net/rapid"
 
 	"kestrel/chain"
+	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/state/ledger"
 )
 
@@ -80,6 +81,17 @@ func (k *keyTale) nameGuardian(signer chain.Address) {
 	k.change(signer, chain.KeyChange{Action: chain.SetGuardian, Guardian: bankers})
 }
 
+// rotate replaces an owner key again and again, and returns the last one.
+func (k *keyTale) rotate(key chain.Address, times byte) chain.Address {
+	for i := range times {
+		next := chain.Address{9, i}
+		k.authorize(key, next, asOwner)
+		k.revoke(next, key)
+		key = next
+	}
+	return key
+}
+
 func TestARevokedKeyTakesTheKeysThatItAddedWithIt(t *testing.T) {
 	for name, c := range map[string]struct {
 		events func(*keyTale)
@@ -119,6 +131,20 @@ func TestARevokedKeyTakesTheKeysThatItAddedWithIt(t *testing.T) {
 			k.authorize(last, thief, asPayer)
 			k.revoke(holder, phone)
 		}, []chain.Address{holder}},
+		"a thief that rotates back to the stolen key": {func(k *keyTale) {
+			k.authorize(holder, phone, asOwner)
+			k.authorize(k.rotate(phone, 63), phone, asOwner)
+			k.authorize(phone, thief, asOwner)
+			k.revoke(phone, phone)
+			k.authorize(thief, accomplice, asPayer)
+			k.revoke(holder, phone)
+		}, []chain.Address{holder}},
+		"a key that its successor has authorized again": {func(k *keyTale) {
+			k.authorize(phone, newPhone, asManager)
+			k.authorize(newPhone, phone, asManager)
+			k.authorize(phone, thief, asPayer)
+			k.revoke(newPhone, phone)
+		}, []chain.Address{holder, newPhone, gym}},
 		"a spare key revokes the first": {func(k *keyTale) {
 			k.authorize(holder, newPhone, asOwner)
 			k.authorize(holder, thief, asOwner)
@@ -221,12 +247,42 @@ func TestALongLineOfOwnerKeysAgreesWithTheModel(t *testing.T) {
 			}
 			last = chain.Address{9, i}
 		}
+		for range 20 {
+			again := chain.Address{9, rapid.ByteRange(0, 69).Draw(t, "again")}
+			sign(chain.KeyChange{Action: chain.AuthorizeKey, Key: again, Grant: asOwner})
+			last = again
+		}
+		for i := range byte(35) {
+			sign(chain.KeyChange{Action: chain.AuthorizeKey, Key: chain.Address{10, i}, Grant: asManager})
+			sign(chain.KeyChange{Action: chain.RevokeKey, Key: last})
+			last = chain.Address{10, i}
+		}
 		w.compareRoots(t)
 	})
 }
 
+func TestAManagerAddsKeysHoweverOftenTheOwnerHasRotated(t *testing.T) {
+	k := newKeyTale(t)
+	k.authorize(k.rotate(holder, 100), phone, asManager)
+	k.authorize(phone, gym, asPayer)
+	if !k.canPay(gym) {
+		t.Error("the key that the manager has added cannot pay")
+	}
+}
+
+func TestKnownIssueAFullOriginForgetsAStolenKeyThatHasLeft(t *testing.T) {
+	k := newKeyTale(t)
+	owner := k.rotate(holder, 63)
+	k.authorize(owner, phone, asOwner)
+	k.authorize(phone, thief, asOwner)
+	k.revoke(phone, phone)
+	k.authorize(thief, accomplice, asPayer)
+	k.revoke(owner, phone)
+	knownissue.Expect(t, "the thief's key pays after the revocation", k.canPay(accomplice))
+}
+
 func TestOnlyOwnerKeysCanReplaceEachOtherWithoutEnd(t *testing.T) {
-	for want, grant := range map[int]chain.Grant{65: asManager, 100: asOwner} {
+	for want, grant := range map[int]chain.Grant{97: asManager, 100: asOwner} {
 		k, last, added := newKeyTale(t), holder, 0
 		for ; added < 100 && k.try(last, chain.KeyChange{Action: chain.AuthorizeKey, Key: chain.Address{9, byte(added)}, Grant: grant}); added++ {
 			if last != holder {
