@@ -22,26 +22,24 @@ type notation struct {
 
 var withPoint, withComma = newNotation(".", ","), newNotation(",", ".")
 
-// newNotation allows groups of three digits, and India's of two. It allows no exponent
-// above 10, since a spreadsheet has then dropped digits to make the number fit its cell.
+// newNotation allows groups of three digits, and India's of two, with one separator throughout. It allows
+// no exponent with a plus sign or above 10, since that is how a spreadsheet writes a number whose digits it has dropped.
 func newNotation(decimal, group string) notation {
 	groups := []string{group, " ", "\u00a0", "\u202f", "'", "’"}
 	replacements := []string{decimal, "."}
+	var grouped []string
 	for _, g := range groups {
+		grouped = append(grouped, fmt.Sprintf(`[1-9]\d{0,2}(%[1]s\d{3})+|[1-9]\d?(%[1]s\d\d)+%[1]s\d{3}`, regexp.QuoteMeta(g)))
 		replacements = append(replacements, g, "")
 	}
-	grouped := fmt.Sprintf(`([1-9]\d{0,2}(%[1]s\d{3})+|[1-9]\d?(%[1]s\d\d)+%[1]s\d{3})`, "["+strings.Join(groups, "")+"]")
-	fraction, exponent := `([`+decimal+`]\d+)?`, `([eE](-0?\d|\+?(0?\d|10)))?`
-	pattern := `^(\d+` + fraction + exponent + `|` + grouped + fraction + `)$`
+	fraction, exponent := `([`+decimal+`]\d+)?`, `([eE](-0?\d|0?\d|10))?`
+	pattern := `^(\d+` + fraction + exponent + `|(` + strings.Join(grouped, "|") + `)` + fraction + `)$`
 	return notation{regexp.MustCompile(pattern), strings.NewReplacer(replacements...)}
 }
 
-// rounded matches what a spreadsheet's scientific format makes of any amount: its first three digits.
-var rounded = regexp.MustCompile(`^\d[.,]\d\dE\+(0[1-9]|10)$`)
-
 // read never rounds.
 func (n notation) read(text string) (chain.Amount, bool) {
-	if !n.pattern.MatchString(text) || rounded.MatchString(text) {
+	if !n.pattern.MatchString(text) {
 		return 0, false
 	}
 	text = n.plain.Replace(text)
@@ -118,10 +116,10 @@ func (c *amountColumn) resolve(rows []Row) ([]Row, error) {
 		if c.sawCommas {
 			amount = a.withComma
 		}
-		// One stray cell may be all that shows the notation, so the currency must suggest the same reading.
+		// One stray cell may be all that shows the notation, so it never makes an amount the larger one, and the currency must suggest the smaller.
 		hasDecimals := amount == min(a.withPoint, a.withComma)
 		// Commas between the cells cast doubt on decimal commas, but prove no points: some spreadsheets use them in every locale.
-		if c.sawPoints == c.sawCommas || c.sawCommas && c.separator == ',' || hasDecimals != c.thousandths {
+		if c.sawPoints == c.sawCommas || c.sawCommas && c.separator == ',' || !hasDecimals || !c.thousandths {
 			return nil, fmt.Errorf("line %d: the amount %q may mean %v or %v: write it without a thousands separator, and with two or four decimals",
 				rows[a.row].Line, a.text, min(a.withPoint, a.withComma), max(a.withPoint, a.withComma))
 		}
