@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"unicode"
+	"unicode/utf8"
 
 	"golang.org/x/text/unicode/norm"
 )
@@ -27,7 +28,7 @@ func checkNewName(name string, isUsed func(name string) bool) error {
 	return nil
 }
 
-// widestColumn is the most bytes that a database may have padded a name to, and longestRun the most of any other padding.
+// widestColumn is the most characters that a database may have padded a name to, and longestRun the most of any other padding.
 const widestColumn, longestRun = 64, 8
 
 // formsOf returns a clean name, and what files, databases and other systems make of it. Version 0.2.0 took
@@ -45,7 +46,7 @@ func formsOf(name string) (forms []string) {
 			forms = append(forms, name+strings.Repeat(after, count), strings.Repeat(after, count)+name)
 		}
 	}
-	for count := 1; len(name)+count <= widestColumn; count++ {
+	for count := 1; utf8.RuneCountInString(name)+count <= widestColumn; count++ {
 		forms = append(forms, name+strings.Repeat(" ", count), name+strings.Repeat("\x00", count), strings.Repeat(" ", count)+name)
 	}
 	slices.Sort(forms)

@@ -313,7 +313,7 @@ func (f *fixture) beginAs(id string) {
 }
 
 func TestAPayoutThatBeganUnderADoubtfulIDIsFinishedOnlyUnderThat(t *testing.T) {
-	for _, id := range []string{"märz\r", "ma\u0308rz", "\ufeffma\u0308rz\r\n", " märz ", "märz        "} {
+	for _, id := range []string{"märz\r", "ma\u0308rz", "\ufeffma\u0308rz\r\n", " märz ", "märz        ", fmt.Sprintf("%-64s", "märz")} {
 		memnet.Run(t, id, func(t *testing.T) {
 			f, payout := startForgetful(t, 1000, rpc.Limits{}), payroll()
 			f.beginAs(id)

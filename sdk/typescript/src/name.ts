@@ -14,7 +14,7 @@ export function checkNewName(name: string, isUsed: (name: string) => boolean): v
   );
 }
 
-/** The most bytes that a database may have padded a name to, and the most of any other padding. */
+/** The most characters that a database may have padded a name to, and the most of any other padding. */
 const [WIDEST_COLUMN, LONGEST_RUN] = [64, 8];
 
 /**
@@ -31,7 +31,8 @@ export function otherForms(name: string): string[] {
     for (let count = 3; count <= LONGEST_RUN; count++)
       forms.add(name + after.repeat(count)).add(after.repeat(count) + name);
   }
-  for (let width = name.length + 1; width <= WIDEST_COLUMN; width++)
+  const widest = WIDEST_COLUMN + name.length - [...name].length; // Some characters have a length of two.
+  for (let width = name.length + 1; width <= widest; width++)
     forms.add(name.padEnd(width)).add(name.padEnd(width, "\0")).add(name.padStart(width));
   return [...forms].slice(1);
 }

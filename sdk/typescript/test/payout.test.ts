@@ -3,6 +3,7 @@ import { test } from "node:test";
 import { join, toHex, u32, u64 } from "../src/bytes.js";
 import { agreedRecords } from "../src/confirmed.js";
 import * as sdk from "../src/index.js";
+import { otherForms } from "../src/name.js";
 import { PayoutRun } from "../src/payout.js";
 import { Seen } from "../src/seen.js";
 import { network, payer as key } from "./vectors.js";
@@ -51,6 +52,8 @@ test("a payout does not believe a node that gives no proof at all", async () => 
   const liar = { pay: async () => (sent = true), records: async () => (sent ? paidInFull : unbegun) };
   await assert.rejects(payOut({ ...liar, prove: pruned }), isUndecided);
 });
+
+test("a column's width counts characters", () => assert.ok(otherForms("𠮷ö").includes("𠮷ö" + " ".repeat(62))));
 
 test("a payout that began under another form of its id is not paid again", async () => {
   for (const id of ["märz\r", "ma\u0308rz", "\ufeffma\u0308rz\r\n", " märz ", "märz        ", "märz\t\t", "    märz"]) {
