@@ -172,6 +172,16 @@ func (c *chainClock) now() (now time.Time, known bool) {
 	return c.told.Add(c.read().monotonic - c.asked.monotonic), !c.told.IsZero()
 }
 
+// earliest is like now, but leaves out any lead that rests on a node's word alone.
+func (c *chainClock) earliest() time.Time {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now := c.read()
+	told := c.told.Add(now.monotonic - c.asked.monotonic)
+	lead := min(told.Sub(now.wall), told.Sub(c.proven.Add(now.monotonic-c.provenAt)), clockTolerance)
+	return told.Add(-max(lead, 0))
+}
+
 // fresh reports whether both of the device's clocks say that a node was asked only just now.
 func (c *chainClock) fresh() bool {
 	c.mu.Lock()

@@ -126,6 +126,8 @@ const (
 	longestPrompt       = 55 * time.Second
 	// clockError is how far two clients' ideas of the chain's time may differ.
 	clockError = time.Second
+	// linkLeeway spares a first attempt a wait. Its expiry is rounded up to a second, as is the one that a later call outwaits.
+	linkLeeway = time.Second + clockError/2
 )
 
 // settle says what an attempt's no means for an open request. Only a brief one with a fixed amount has no attempts but those that the call has taken up.
@@ -155,7 +157,7 @@ func (r *requestPayment) outwait(ctx context.Context, expiry chain.Expiry) (Rece
 	for {
 		wait.For(ctx, time.Second)
 		q := requestQuestion{openAt: r.openAt(0)}
-		if now, _ := r.nodes.clock.now(); now.After(expiry.Time().Add(chain.SlotDuration)) && uptime()-r.calledAt > linkAttemptLifetime+clockError {
+		if now, _ := r.nodes.clock.now(); now.After(expiry.Time().Add(chain.SlotDuration)) && uptime()-r.calledAt > linkAttemptLifetime+linkLeeway+chain.SlotDuration {
 			seq, err := r.nodes.seqPast(ctx, expiry, r.Level)
 			q = requestQuestion{openAt: r.openAt(seq), seconded: err == nil}
 		}
@@ -222,8 +224,8 @@ func (r *requestPayment) pay(ctx context.Context, retry uint32) (Receipt, error)
 	}
 	p := r.paying(r.key, purchase)
 	p.executed, p.restart = earlier.Level, r.known.lastRestart()
-	if now, _ := r.nodes.clock.now(); r.moreTime > 0 { // The link's own end may leave less time.
-		p.notBefore = uptime() + min(r.moreTime, purchase.Expiry.Time().Sub(now)-linkAttemptLifetime)
+	if early := r.tooEarlyBy(purchase.Expiry); r.request.IsLasting() && early > 0 {
+		p.notBefore = uptime() + early
 	}
 	receipt, no := r.follow(ctx, p)
 	r.signingTook = p.signingTook
@@ -250,6 +252,15 @@ func (r *requestPayment) pay(ctx context.Context, retry uint32) (Receipt, error)
 		return Receipt{}, no
 	}
 	return receipt, err
+}
+
+// tooEarlyBy returns how long a link's attempt must be held back so that any later call outwaits it, even if a node has told too late a time.
+func (r *requestPayment) tooEarlyBy(expiry chain.Expiry) time.Duration {
+	early := expiry.Time().Sub(r.nodes.clock.earliest()) - linkAttemptLifetime
+	if r.moreTime == 0 {
+		early -= linkLeeway
+	}
+	return early
 }
 
 // isEarlier reports whether a decline is that of an earlier call. No lane accepts a purchase that is settled already.

@@ -342,6 +342,36 @@ func TestANodesEarlyTimeDoesNotShortenALinksDecline(t *testing.T) {
 	})
 }
 
+// leftByALateTime pays a link through a node whose time is 9 s late. It returns how long the attempt could still have been kept.
+func (f *fixture) leftByALateTime() time.Duration {
+	link := f.sell(client.Sale{Amount: 10, Lifetime: day})
+	f.connectTo(f.altering(api.MethodStatus, func(result any) any {
+		result.(map[string]any)["slot"] = chain.SlotAt(time.Now().Add(f.Ahead + 9*time.Second))
+		return result
+	}))
+	paid, err := f.PayRequest(f.ctx, promptCounter{f.AccountKeys[0], new(sync.Map)}, link, client.PayOptions{})
+	must(f.t, err)
+	return paid.Expiry.Time().Sub(time.Now().Add(f.Ahead))
+}
+
+func TestANodesLateTimeDoesNotStretchALinksAttempt(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		if left := startForgetful(t, 1000, rpc.Limits{}).leftByALateTime(); left > 22*time.Second {
+			t.Errorf("the attempt was sent with %v left", left)
+		}
+	})
+}
+
+func TestKnownIssueAFastClockAndALyingNodeStretchALinksAttempt(t *testing.T) {
+	var left time.Duration
+	memnet.Test(t, func(t *testing.T) {
+		f := startForgetful(t, 1000, rpc.Limits{})
+		f.skip(-9 * time.Second)
+		left = f.leftByALateTime()
+	})
+	knownissue.Expect(t, "the attempt outlives a later call's wait", left > 24*time.Second)
+}
+
 func TestKnownIssueALinksDeclineTakesOverTwentySeconds(t *testing.T) {
 	var took time.Duration
 	memnet.Test(t, func(t *testing.T) {

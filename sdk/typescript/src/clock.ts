@@ -37,8 +37,11 @@ export class ChainClock {
 
   /** Whether a time is not much later than the device's, or than what follows from a proven one. */
   expects(told: number): boolean {
-    const proven = this.#proven ? this.#proven.reached + elapsedMs(this.#proven.at) : 0;
-    return told - Math.max(Date.now(), proven) < TIME_TOLERANCE_MS;
+    return told - this.#known() < TIME_TOLERANCE_MS;
+  }
+
+  #known(): number {
+    return Math.max(Date.now(), this.#proven ? this.#proven.reached + elapsedMs(this.#proven.at) : 0);
   }
 
   prove(reached: number): void {
@@ -48,6 +51,12 @@ export class ChainClock {
   /** In milliseconds since 1970, or undefined until a node has told it. */
   now(): number | undefined {
     return this.#last && this.#last.told + elapsedMs(this.#last.asked);
+  }
+
+  /** Is like `now`, but leaves out any lead that rests on a node's word alone. */
+  earliest(): number {
+    const told = this.now() ?? Date.now();
+    return Math.min(told, Math.max(this.#known(), told - TIME_TOLERANCE_MS));
   }
 
   /** Whether a node was asked within so long, and the wall clock has not jumped since. */

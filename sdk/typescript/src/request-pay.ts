@@ -70,6 +70,8 @@ const LINK_ATTEMPT_LIFETIME_MS = 20_000;
 const LONGEST_PROMPT_MS = 55_000;
 /** How far two clients' ideas of the chain's time may differ. */
 const CLOCK_ERROR_MS = 1000;
+/** Spares a first attempt a wait. Its expiry is rounded up to a second, as is the one that a later call outwaits. */
+const LINK_LEEWAY_MS = 1000 + CLOCK_ERROR_MS / 2;
 const REQUEST_TABLE = 4;
 
 const keyOf = (request: PaymentRequest) => recordKey(REQUEST_TABLE, bytes32(requestId(request)));
@@ -146,6 +148,7 @@ export interface RequestCalls {
   pursue(purchase: Purchase): Pursuit;
   ask(question: RequestQuestion): Promise<RequestReceipt>;
   now(): number;
+  earliest(): number;
   /** Returns the seq of a final block that is past an expiry. */
   seqPast(expiry: number, sealed: boolean): Promise<number>;
   nodes: Pick<Nodes, "advisor" | "ahead" | "patienceMs" | "checkProtocol">;
@@ -194,10 +197,9 @@ export class RequestPayment {
       purchase = attemptAt(calls.now());
     }
     const pursuit = calls.pursue(purchase);
-    // The link's own end may leave less time.
-    if (this.#moreMs)
-      pursuit.notBefore =
-        performance.now() + Math.min(this.#moreMs, purchase.expiry * 1000 - calls.now() - LINK_ATTEMPT_LIFETIME_MS);
+    // Any later call must outwait a link's attempt, even if a node has told too late a time.
+    const longestMs = LINK_ATTEMPT_LIFETIME_MS + (this.#moreMs ? 0 : LINK_LEEWAY_MS);
+    if (request.since) pursuit.notBefore = performance.now() + purchase.expiry * 1000 - calls.earliest() - longestMs;
     const earlier = await this.#lookUp(pursuit, retry);
     if (earlier?.outcome === "declined" && earlier.reason !== "already_paid" && earlier.level !== "provisional")
       return this.#pay(retry + 1, began, earlier.seq);
@@ -261,7 +263,7 @@ export class RequestPayment {
     for (let seq: number | undefined; seq === undefined;) {
       await sleep(1000, this.options.signal).catch(() => {}); // The verdict reports that.
       // A node may have told too early a time, so the device's clock must agree.
-      const waited = performance.now() - this.#calledAt > LINK_ATTEMPT_LIFETIME_MS + CLOCK_ERROR_MS;
+      const waited = performance.now() - this.#calledAt > LINK_ATTEMPT_LIFETIME_MS + LINK_LEEWAY_MS + SLOT_MS;
       if (waited && this.calls.now() > expiry * 1000 + SLOT_MS)
         seq = await this.calls.seqPast(expiry, this.#level === "sealed").catch(() => undefined);
       const paid = await this.#verdictSoFar(latest, seq ?? 0, seq !== undefined);

@@ -102,6 +102,17 @@ test("a wallet is told of the request, and not of one attempt", { timeout: 180_0
     },
   );
 
+  await t.test("a time that only a node vouches for does not stretch a link's attempt", async (t) => {
+    const link = client.newRequest({ payee, amount: 10n, lifetimeMs: 86_400_000 });
+    const behind = (await client.time()) - performance.now() - 5000;
+    t.mock.method(Date, "now", () => Math.round(behind + performance.now()));
+    const wallet = await sdk.Client.connect({ urls: devnet.validators });
+    t.after(() => wallet.close());
+    const sign = async (digest: Uint8Array) => rich.sign(digest);
+    const paid = await wallet.payRequest({ publicKey: rich.publicKey, sign }, link);
+    assert.ok(paid.expiry * 1000 - Date.now() < 22_000);
+  });
+
   await t.test("a node that hides the protocol hides no payment", async () => {
     const [poor, bill] = [sdk.Key.generate(), client.newRequest({ payee, amount: 10n })];
     const { receipt } = await client.payRequest(poor, bill).catch((declined) => declined);
