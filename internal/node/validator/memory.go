@@ -22,7 +22,7 @@ func (n *node) recollect() (r recollection) {
 	r.trust = chainlog.TrustOf(n.store, disk.Head().Header.Seq, r.onceLocked)
 	r.note = cmp.Or(r.note, inheritedNote(notes.path, &disk.Locked().Header, r.onceLocked > 0 && !r.trust.Lost()))
 	if isRetired(n.Data) { // another host may have signed more
-		r.note = seal.Note{}
+		r.note.Partial = true
 	}
 	if err := notes.write(r.note, true); err != nil {
 		n.Log.Warn(cannotNote, "error", err)

@@ -8,6 +8,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/lab/memnet"
+	"kestrel/internal/protocol/seal"
 )
 
 func TestEmptiedValidatorsSaySoWhateverTheyHaveFetched(t *testing.T) {
@@ -40,6 +41,25 @@ func TestEmptiedValidatorsSaySoWhateverTheyHaveFetched(t *testing.T) {
 			}
 		}
 		n.stopAll()
+	})
+}
+
+func TestARestoredBackupKeepsWhatItsHostHasNoted(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		n := newHosts(t, 3)
+		time.Sleep(3 * time.Second)
+		n.stopAll()
+		notes := recordFile[seal.Note]{path: n.notePath(0)}
+		want, backup := notes.read(), n.members[0].dir+"-backup"
+		must(Backup(t.Context(), n.members[0].dir, backup, 0))
+		n.members[0].dir, want.Partial = backup, true
+		for range 2 {
+			n.boot(0)
+			time.Sleep(time.Second)
+			if n.stop(0); want.Seq == 0 || notes.read() != want {
+				t.Errorf("the note is %+v, want %+v", notes.read(), want)
+			}
+		}
 	})
 }
 

@@ -20,6 +20,8 @@ type Note struct {
 	// Abstains is the epoch up to which the validator signs no handover. It knows nothing of the keys before its first seat,
 	// and its vote would hide a waiver that was made while it knew nothing.
 	Abstains chain.Epoch
+	// Partial says that another host may have signed more. The note then only keeps the validator from a rival of what it names.
+	Partial bool
 }
 
 // Binds reports whether a note forbids anything that an earlier one allowed. It must then be durable before the validator signs.
@@ -80,7 +82,7 @@ func (s *Sealer) committed() (*chain.Header, error) {
 func (s *Sealer) holdsNote() bool {
 	n := &s.memory.note
 	epoch := s.network.CommitteeOf(n.Epoch)
-	return *n != Note{} && epoch != nil && epoch.BegunBy() == n.Act &&
+	return *n != Note{} && !n.Partial && epoch != nil && epoch.BegunBy() == n.Act &&
 		(n.Seq == 0 || s.seals.HasLocked(&chain.Header{Seq: n.Seq, Hash: n.Hash}) || s.seals.Handovers.FoundPath() ||
 			n.Hash == epoch.Base.Hash && s.seals.Handovers.LeadsTo(&epoch.Base))
 }

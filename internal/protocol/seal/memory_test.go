@@ -15,10 +15,13 @@ func TestAValidatorThatLostItsDiskSealsOnlyWhereItCanHaveSignedNoRival(t *testin
 		note                            seal.Note
 		undivided, othersSuffice, signs bool
 	}{
-		"it has pledged a rival":                {note: rival, undivided: true},
-		"it has no note":                        {},
-		"it has no note, and all are with it":   {undivided: true, signs: true},
-		"a supermajority has pledged its chain": {note: rival, othersSuffice: true, signs: true},
+		"it has pledged a rival":                 {note: rival, undivided: true},
+		"it has pledged a rival, and maybe more": {note: seal.Note{Seq: 1, Hash: chain.Hash{1}, Partial: true}, undivided: true},
+		"it may have pledged more":               {note: seal.Note{Hash: chain.Hash{1}, Partial: true}},
+		"it may have, and all are with it":       {note: seal.Note{Hash: chain.Hash{1}, Partial: true}, undivided: true, signs: true},
+		"it has no note":                         {},
+		"it has no note, and all are with it":    {undivided: true, signs: true},
+		"a supermajority has pledged its chain":  {note: rival, othersSuffice: true, signs: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			b := newTable(t)
@@ -175,4 +178,14 @@ func TestANewcomerDoesNotHandOverWithAFormerKeyThatItGetsLater(t *testing.T) {
 			t.Errorf("it has handed over with key %d", former)
 		}
 	}
+}
+
+// Key 3 may have sealed another side, of which the note of validator 0 knows nothing.
+func TestKnownIssueANoteVouchesForAnotherValidatorsKey(t *testing.T) {
+	b := newTable(t)
+	m := b.members[0]
+	b.chain.ChangeValidators(b.Rekey(3))
+	m.keys, b.members[3].down = []chain.PrivateKey{b.ValidatorKeys[3], b.ValidatorKeys[0]}, true
+	b.run()
+	knownissue.Expect(t, "it hands over with that key", m.Seals().Handovers.To(1).Has(3))
 }
