@@ -60,6 +60,8 @@ type amountColumn struct {
 	separator            rune
 	sawPoints, sawCommas bool
 	ambiguous            []ambiguity
+	// sawGroups says that a clear amount, such as 1,250.50, has a point or comma between its thousands.
+	sawGroups bool
 	// thousandths says that the currency is written with three decimals, as the dinar is.
 	thousandths bool
 }
@@ -99,10 +101,10 @@ func (c *amountColumn) read(cell string, row int) (chain.Amount, error) {
 	case !isPoint && !isComma:
 		return 0, fmt.Errorf("%.60q is not an amount: write it in full, such as 1250.50, with at most 6 decimals, no sign and no other currency", cell)
 	case !isPoint:
-		c.sawCommas = true
+		c.sawCommas, c.sawGroups = true, c.sawGroups || strings.Contains(text, ".")
 		return byComma, nil
 	case !isComma:
-		c.sawPoints = true
+		c.sawPoints, c.sawGroups = true, c.sawGroups || strings.Contains(text, ",")
 	case byPoint != byComma:
 		c.ambiguous = append(c.ambiguous, ambiguity{row, cell, byPoint, byComma})
 	}
@@ -116,10 +118,10 @@ func (c *amountColumn) resolve(rows []Row) ([]Row, error) {
 		if c.sawCommas {
 			amount = a.withComma
 		}
-		// One stray cell may be all that shows the notation, so it never makes an amount the larger one, and the currency must suggest the smaller.
+		// One stray cell may be all that shows the notation, so the currency must suggest the same reading. Only a file that groups its thousands gets the larger.
 		hasDecimals := amount == min(a.withPoint, a.withComma)
 		// Commas between the cells cast doubt on decimal commas, but prove no points: some spreadsheets use them in every locale.
-		if c.sawPoints == c.sawCommas || c.sawCommas && c.separator == ',' || !hasDecimals || !c.thousandths {
+		if c.sawPoints == c.sawCommas || c.sawCommas && c.separator == ',' || hasDecimals != c.thousandths || !hasDecimals && !c.sawGroups {
 			return nil, fmt.Errorf("line %d: the amount %q may mean %v or %v: write it without a thousands separator, and with two or four decimals",
 				rows[a.row].Line, a.text, min(a.withPoint, a.withComma), max(a.withPoint, a.withComma))
 		}

@@ -24,9 +24,9 @@ var spellings = map[string]string{
 	"clean":           "address,amount,reference\nANN,1250.50,Müller\nBOB,2000,\n",
 	"byte order mark": "\ufeffaddress,amount,reference\r\nANN,1250.50,Müller\r\nBOB,2000,",
 	"old Macintosh":   "address,amount,reference\rANN,1250.50,Mu\u0308ller\rBOB,2000,\r",
-	"German":          "sep=;\nGehalt \"Januar\";;\n;;\nAddress;AMOUNT ;Reference\nANN;1.250,50 €;Müller\n;;\n  \nBOB;2.000,00;\n;;\n",
+	"German":          "sep=;\nGehalt \"Januar\";;\n;;\nAddress;AMOUNT ;Reference\nANN;1.250,50 €;Müller\n;;\n  \nBOB;2.000;\n;;\n",
 	"French":          "address;amount;reference\nANN;1\u202f250,5;Müller\nBOB;2\u00a0000 EUR;\n",
-	"English":         "address, amount, reference\nUPPER, \"€1,250.50\", Müller\nBOB, \"2,000.00\",\n",
+	"English":         "address, amount, reference\nUPPER, \"€1,250.50\", Müller\nBOB, \"2,000\",\n",
 	"tabs, reordered": "reference\tname\tamount\taddress\t\nMüller\t\t1250.50\tANN\t\n\tB\t2000\tBOB\t\n",
 	"other columns":   "address,amount,currency,reference,home\nANN,1250.50,eur,Müller,\"1, Main St\nBonn\"\nBOB,2000,,,\n",
 	"exponents":       "address,amount,reference\nANN,1.2505E3,Müller\nBOB,2.000e3,\n",
@@ -116,9 +116,9 @@ func TestNoRowIsMisreadOrLeftOut(t *testing.T) {
 	}
 }
 
-func TestNoOtherCellMultipliesAnAmount(t *testing.T) {
+func TestNoStrayDecimalMultipliesAnAmount(t *testing.T) {
 	for _, separator := range []string{";", ",", "\t"} {
-		for _, other := range []string{"9.50", "9,50", "1,009.50", "1.009,50"} {
+		for _, other := range []string{"9.50", "9,50", "1009.50", "1 009,50"} {
 			for cell, want := range map[string]chain.Amount{"12,500": 0, "12.500": 0, "1 234,500": 1234_500000, "1'234.500": 1234_500000} {
 				text := strings.ReplaceAll("address|amount|reference\nANN|\""+cell+"\"|x\nBOB|\""+other+"\"|y", "|", separator)
 				if rows, err := Read(strings.NewReader(expand(text)), payroll); (err != nil) != (want == 0) || err == nil && rows[0].Amount != want {

@@ -700,6 +700,7 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [An Ethereum library times out, and its transfer then executes](known-library-times-out-before-its-transfer.md)
 - [Lanes refuse with room to spare when all delays grow by 100 ms](known-longer-route-refuses.md)
 - [Many addresses with a few connections each fill a node](known-many-addresses-fill-a-node.md)
+- [A validator's note vouches for any key that it is started with](known-note-vouches-for-any-key.md)
 - [An old index called a paid tip expired](known-old-index-calls-a-paid-tip-expired.md)
 - [The old paysRequest denied a second attempt](known-old-paysrequest-denies-a-second-attempt.md)
 - [A sum in the old SDK misses a split's other parts](known-old-sdk-sum-misses-parts.md)
@@ -715,6 +716,7 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [A validator that returned as sealing paused got the last seal late](last-seal-comes-late.md)
 - [One validator's longer freeze dropped accepted payments](late-freeze-drops-accepted-payments.md)
 - [An order that was heard late made a key count as new](late-order-makes-a-key-new.md)
+- [A late time paid a link after its safe decline](late-time-pays-a-declined-link.md)
 - [The ledger paid a part that a node had invented](ledger-pays-an-invented-part.md)
 - [A refusal stated a private balance](listed-payee-key-reads-private-balance.md)
 - [Logins went by a replaced certificate](logins-go-by-the-replaced-certificate.md)
@@ -775,8 +777,10 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [With the index down, one node called an open hold closed](one-node-still-calls-an-open-hold-closed.md)
 - [One node could stretch what a client signed](one-node-stretched-the-time.md)
 - [One stray point divided a payroll by a thousand](one-stray-point-divides-a-payroll.md)
+- [One stray point multiplied a payout by a thousand](one-stray-point-multiplies-a-payout.md)
 - [A server on a public address showed every account by default](open-to-all-by-default.md)
 - [In an overload, a repeat of a paid purchase was refused](overload-refuses-a-paid-purchase.md)
+- [A padded id with an accent paid again](padded-id-with-an-accent-pays-again.md)
 - [The pages called holds, releases and changes of keys "paid"](pages-call-paid-what-paid-nobody.md)
 - [The pages were hard to read and tap on a phone](pages-hard-to-use-on-a-phone.md)
 - [The pages did not show a split from each payee's side](pages-show-a-split-as-one-sum.md)
@@ -828,6 +832,7 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [A newcomer that restarted before its first vote did not seal](restarted-newcomer-stops-sealing.md)
 - [After a restore, a revoked payment stayed announced](restore-loses-a-revocation.md)
 - [A restore under another name lost a revocation](restore-under-another-name-loses-a-revocation.md)
+- [Restoring a backup erased a validator's note of its pledges](restored-backups-seal-a-second-side.md)
 - [A restored endpoint missed a successor's first payments](restored-endpoint-misses-a-successors-payments.md)
 - [After a restart, `resume` went on without the only validator that had the final payments](resume-after-a-restart-skips-the-new-keys.md)
 - [`resume` undid a payment of the last second before an outage](resume-forgets-the-last-second.md)
@@ -836,6 +841,8 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [A revoked key's guardian took the account](revoked-keys-guardian-takes-the-account.md)
 - [0.1.0 took sound disks for old copies after a rollback](roll-back-calls-sound-disks-old-copies.md)
 - [Going back to 0.1.0 and to backups lost final payments](roll-back-with-backups-loses-final-payments.md)
+- [After 64 rotations of the owner key, no manager could add a key](rotations-disable-every-manager-key.md)
+- [A thief's rotations pushed the stolen key out of an origin](rotations-let-a-thiefs-keys-stay.md)
 - [A saved row that was damaged after its move to a volume was lost](row-damaged-after-its-move-was-lost.md)
 - [A save held every segment open](save-holds-every-segment-open.md)
 - [A saved hold passed for a plain payment](saved-hold-passed-for-a-payment.md)

@@ -6,7 +6,7 @@
 
 **Cause.** A single amount could settle the notation for all ambiguous ones.
 
-**Fix.** The currency must suggest the same reading: three digits are decimals only in one that has three, such as the dinar, and [never thousands](one-stray-point-multiplies-a-payout.md).
+**Fix.** The currency must suggest the same reading: three digits are decimals only in one that has three, such as the dinar, and [thousands only in others](one-stray-point-multiplies-a-payout.md).
 Two like faults went with it. `1.23E+05`, which a spreadsheet has rounded, is refused, and columns such as `Ccy` and `Currency code` are checked too.
 
 **Cost.** An amount of 1.125 euros must be written with four decimals.

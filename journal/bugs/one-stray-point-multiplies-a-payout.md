@@ -6,9 +6,9 @@
 
 **Cause.** One cell still settled the notation, since euros always agree with the larger reading. A number could mix separators, and only one scientific format was known.
 
-**Fix.** An amount with two readings never gets the larger. A number has one separator throughout, and no exponent has a plus sign.
-Asking for more cells that agree would still have misread a file that was pasted together from two sources.
+**Fix.** An amount with two readings gets the larger only if another, such as `1,250.50`, shows that the file groups its thousands with that mark. A number has one separator throughout, and no exponent has a plus sign.
+We first refused the larger reading always. That also refused ordinary files, with `2,000` beside `1,250.50`. A pasted file in which that means 2 euros is still misread, as a person would misread it.
 
-**Cost.** `2,000` is refused even beside `1,250.50`: write `2000` or `2,000.00`. An exact `1e+05` is refused too.
+**Cost.** `2,000` is refused beside `9.50` alone: write `2000` or `2,000.00`. An exact `1e+05` is refused too.
 
-**Test.** `TestNoOtherCellMultipliesAnAmount` and `TestASpreadsheetsScientificFormatIsRefused`.
+**Test.** `TestNoStrayDecimalMultipliesAnAmount` and `TestASpreadsheetsScientificFormatIsRefused`.
