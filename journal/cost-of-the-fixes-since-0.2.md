@@ -35,6 +35,7 @@ The first row looked like a cost of 20 ms. Bursts that are exactly a second apar
 | none | paid | 198, 195, 198 | cf1f093f | 185, 186, 198 |
 | `--mix retail` | paid | 240, 216, 223 | cf1f093f | 226, 223, 229 |
 | `--rate 80000 --duration 8s --bursts 15000/970ms` | paid | 336, 334, 350 | cf1f093f | 334, 284, 339 |
+| `--clients shipped --go-client-percent 10` | paid | 218, 186, 212 | c0cc41ff | 202, 200, 210 |
 
 In the run that gave 601, the virtual machine waited 37 s for its host's processors, against about 1 s or less in the others.
 
@@ -48,5 +49,7 @@ In the run that gave 601, the virtual machine waited 37 s for its host's process
 | 12 | all failed | all failed |
 
 Both commits' starved runs had the same four kinds: needless refusals, dropped payments, late verdicts, and repeats that did not get their receipts. None of 64c66e6e's had a wrong balance or a lost final payment. That makes those kinds likely for the lost run, and does not prove it.
+
+Three runs of c0cc41ff on 32 cores were clean, and paid in 205, 194 and 193, against 198, 200 and 200 for 326af735.
 
 **Not measured.** Each fix by itself, private nodes, an archive under load, and the further calls that a passkey's tap and a capture now make.
