@@ -833,6 +833,7 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [After a restore, a revoked payment stayed announced](restore-loses-a-revocation.md)
 - [A restore under another name lost a revocation](restore-under-another-name-loses-a-revocation.md)
 - [Restoring a backup erased a validator's note of its pledges](restored-backups-seal-a-second-side.md)
+- [A snapshot hid the rival that a validator had noted](snapshot-hides-a-noted-rival.md)
 - [A restored endpoint missed a successor's first payments](restored-endpoint-misses-a-successors-payments.md)
 - [After a restart, `resume` went on without the only validator that had the final payments](resume-after-a-restart-skips-the-new-keys.md)
 - [`resume` undid a payment of the last second before an outage](resume-forgets-the-last-second.md)

@@ -162,7 +162,7 @@ func (s *sealing) saveNote(ctx context.Context, note seal.Note, saved *seal.Note
 func (s *sealing) describeDoubt(sealer *seal.Sealer) string {
 	const until = ", so it takes no part in sealing until over two thirds of the validators pledge its chain without it"
 	if sealer.SignedElsewhere() {
-		return "this validator has pledged a block that is not on its chain, as " + s.notes.path + " shows" + until + ": see 'A fork' in docs/recovery.md"
+		return "this validator has pledged a block that is not on its chain, or whose hash it has yet to fetch, as " + s.notes.path + " shows" + until + ": see 'A fork' in docs/recovery.md"
 	}
 	return "this validator has no note of what it has pledged" + until + ", or all of them are voting. If a former validator is gone without handing over, it also needs a waiver: see docs/seals.md"
 }

@@ -157,11 +157,12 @@ func (s *Sealer) Note() Note { return s.memory.note }
 // Sure reports whether the validator knows that it has signed for no rival of its chain. Until then it signs nothing.
 func (s *Sealer) Sure() bool { return s.memory.sure }
 
-// SignedElsewhere reports whether the note is of another side of a fork.
+// SignedElsewhere reports whether the note may be of another side of a fork. So it may while a snapshot has skipped the hash at its seq,
+// even if no peer has that: the other side's liars could say so.
 func (s *Sealer) SignedElsewhere() bool {
 	n := &s.memory.note
 	epoch := s.network.CommitteeOf(n.Epoch)
-	return n.Seq > s.own.Committed || n.Seq > 0 && s.replica.Forks().Contradicts(n.Seq, n.Hash) || epoch == nil || epoch.BegunBy() != n.Act
+	return n.Seq > s.own.Committed || n.Seq > 0 && !s.seals.HasLocked(&chain.Header{Seq: n.Seq, Hash: n.Hash}) || epoch == nil || epoch.BegunBy() != n.Act
 }
 
 // Remembers reports whether the validator's testimony shows every block that it may have helped to seal.

@@ -7,6 +7,7 @@ import (
 	"kestrel/chain"
 	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/protocol/seal"
+	"kestrel/internal/state/ancestry"
 )
 
 func TestAValidatorThatLostItsDiskSealsOnlyWhereItCanHaveSignedNoRival(t *testing.T) {
@@ -188,4 +189,33 @@ func TestKnownIssueANoteVouchesForAnotherValidatorsKey(t *testing.T) {
 	m.keys, b.members[3].down = []chain.PrivateKey{b.ValidatorKeys[3], b.ValidatorKeys[0]}, true
 	b.run()
 	knownissue.Expect(t, "it hands over with that key", m.Seals().Handovers.To(1).Has(3))
+}
+
+func TestASnapshotDoesNotHideANotedRival(t *testing.T) {
+	for _, test := range []struct{ partial, rival bool }{{false, true}, {true, true}, {false, false}, {true, false}} {
+		b := newTable(t)
+		m, pledged := b.members[0], b.chain.Finalize().Header
+		if test.rival {
+			pledged.Hash[0]++
+		}
+		for range 3 * ancestry.Width {
+			b.chain.Finalize()
+		}
+		if err := m.RestoreFrom(b.chain); err != nil {
+			t.Fatal(err)
+		}
+		m.Sealer, m.undivided, b.members[3].down = seal.New(m.Reader, m, seal.Note{Seq: pledged.Seq, Hash: pledged.Hash, Partial: test.partial}), true, true
+		if b.run(); m.Sure() || m.Seals().Latest() != nil {
+			t.Errorf("%+v: it signs without the hash at its note", test)
+		}
+		for id, wanted := m.AncestryLog().Want(); wanted; id, wanted = m.AncestryLog().Want() {
+			if _, err := m.AncestryLog().Add(id, b.chain.Ancestry().FullTile(id)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		b.chain.Finalize()
+		if b.run(); (m.Seals().Latest() == nil) != test.rival {
+			t.Errorf("%+v: with that hash, it has sealed up to %d", test, m.Seals().Latest().Seq())
+		}
+	}
 }

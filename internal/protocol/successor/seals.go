@@ -61,6 +61,9 @@ var ErrSealed = errors.New("the successor could lose sealed payments")
 // Keeps fails unless the successor has every block that the report shows to be pledged. Liars may have completed its seal in secret.
 func (s *Source) Keeps(r Report) error {
 	for _, h := range r.Pledged {
+		if s.lacksHash(&h) {
+			return fmt.Errorf("%w: more than two thirds of the validators have pledged block %d, %s", ErrSealed, h.Block, withoutHash)
+		}
 		if h.Seq > s.Base().Seq || !s.holds(h.Seq, h.Hash) {
 			return fmt.Errorf("%w: more than two thirds of the validators have pledged block %d, %v, and this folder lacks that", ErrSealed, h.Block, h.Hash)
 		}

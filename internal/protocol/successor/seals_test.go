@@ -1,12 +1,14 @@
 package successor_test
 
 import (
+	"errors"
 	"testing"
 
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/protocol/successor"
+	"kestrel/internal/state/ancestry"
 	"kestrel/internal/state/replica"
 )
 
@@ -51,5 +53,27 @@ func TestAReportCountsOnlyWithTheEpochsThatItsSignerKnows(t *testing.T) {
 		if answer.Reports[0].Epoch = claimed; len(successor.ReportOf(node.Network().Until(0), answer).Keys) != 0 {
 			t.Errorf("without its last epoch, it counts as one of epoch %d", claimed)
 		}
+	}
+}
+
+func TestAFolderDoesNotVouchForBlocksWhoseHashesASnapshotSkipped(t *testing.T) {
+	network := chaintest.NewNetworkIn(chain.LatestProtocol, 3, 4, 1000)
+	side, other, folder := network.NewNode(replica.Options{}), network.NewNode(replica.Options{}), network.NewNode(replica.Options{})
+	empty, rival := other.Locked().Header, other.Finalize(network.Purchase(0, 1, 1)).Header
+	for range 3 * ancestry.Width {
+		side.Finalize()
+	}
+	if err := folder.RestoreFrom(side); err != nil {
+		t.Fatal(err)
+	}
+	source := successor.From(folder.Writer, folder.Store, 0)
+	if err := source.Keeps(successor.Report{Pledged: []chain.Header{rival}}); !errors.Is(err, successor.ErrSealed) {
+		t.Errorf("a pledged rival gives %v", err)
+	}
+	if err := source.Covers(successor.Standing{Lock: rival, Rank: rival.Ballot()}); !errors.Is(err, successor.ErrLoss) {
+		t.Errorf("a locked rival gives %v", err)
+	}
+	if err := source.Covers(successor.Standing{Lock: empty, Rank: empty.Ballot()}); err != nil {
+		t.Errorf("an empty node gives %v", err)
 	}
 }

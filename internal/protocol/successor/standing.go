@@ -53,6 +53,8 @@ func (s *Source) Covers(other Standing) error {
 	switch base := s.Base(); {
 	case other.Lock.Seq > base.Seq:
 		return fmt.Errorf("%w: that node has locked partial block %d, and this folder ends at %d", ErrLoss, other.Lock.Seq, base.Seq)
+	case s.lacksHash(&other.Lock):
+		return fmt.Errorf("%w, as far as this folder can tell: that node has locked partial block %d, %s", ErrLoss, other.Lock.Seq, withoutHash)
 	case !s.holds(other.Lock.Seq, other.Lock.Hash):
 		return fmt.Errorf("%w: that node has locked another partial block %d than this folder, on another side of a fork", ErrLoss, other.Lock.Seq)
 	case other.Rank.Compare(s.rank) > 0 && (other.Rank.Seq > base.Seq || !s.holds(other.Rank.Seq, other.Rank.Hash)):
@@ -61,10 +63,17 @@ func (s *Source) Covers(other Standing) error {
 	return nil
 }
 
-// holds takes a seq up to the base. A node may lack the oldest hashes, and those count as held.
+// holds takes a seq up to the base. A partial block whose hash the folder lacks is not held: it may be on another side of a fork.
 func (s *Source) holds(seq uint64, hash chain.Hash) bool {
 	if own := s.replica.At(seq); own != nil {
 		return own.Header.Hash == hash
 	}
-	return !s.replica.Forks().Contradicts(seq, hash)
+	return seq == 0 || s.replica.Seals().HasLocked(&chain.Header{Seq: seq, Hash: hash})
+}
+
+const withoutHash = "and this folder lacks the hash to compare with that. Export one that has it, such as an archive's, or leave that node out if it is only far behind"
+
+// lacksHash reports whether the folder has passed a header's seq, and cannot tell whether it holds that.
+func (s *Source) lacksHash(h *chain.Header) bool {
+	return h.Seq < s.replica.Locked().Header.Seq && !s.holds(h.Seq, h.Hash) && !s.replica.Forks().Contradicts(h.Seq, h.Hash)
 }
