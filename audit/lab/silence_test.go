@@ -5,6 +5,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -20,12 +21,13 @@ type doorway struct {
 	wires
 	urls  []string
 	count atomic.Int64
+	calls sync.Map // has the numbers of the connections for calls
 }
 
 func (d *doorway) open(ctx context.Context, t *testing.T, targets []string) {
 	d.heal()
 	for _, target := range targets {
-		address, err := d.proxy(ctx, 0, strings.TrimPrefix(target, "http://"), func([]byte) int { return int(d.count.Add(1)) })
+		address, err := d.proxy(ctx, 0, strings.TrimPrefix(target, "http://"), d.number)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -33,10 +35,21 @@ func (d *doorway) open(ctx context.Context, t *testing.T, targets []string) {
 	}
 }
 
-// silence makes the present connections, but for the first few, carry nothing ever again, not even their end.
-func (d *doorway) silence(spared int) {
+func (d *doorway) number(request []byte) int {
+	n := int(d.count.Add(1))
+	if strings.Contains(string(request), "User-Agent: "+record.ForCalls) {
+		d.calls.Store(n, true)
+	}
+	return n
+}
+
+// silence makes the present connections carry nothing ever again, not even their end.
+func (d *doorway) silence(spareCalls bool) {
 	last := int(d.count.Load())
-	d.set(func(from, to int) bool { return spared < from+to && from+to <= last })
+	d.set(func(from, to int) bool {
+		_, forCalls := d.calls.Load(from + to)
+		return from+to <= last && (!spareCalls || !forCalls)
+	})
 }
 
 // recordAround records three validators and a read node for long enough after a fault that a ping has gone unanswered.
@@ -79,7 +92,7 @@ func TestASilentStreamIsAFindingOnlyIfItsNodeStayedInReach(t *testing.T) {
 	}
 	t.Run("power loss on all", func(t *testing.T) {
 		report := recordAround(t, binary, func(l *Lab, door *doorway) {
-			door.silence(0)
+			door.silence(false)
 			l.kill(l.all()...)
 			l.start(l.all()...)
 		})
@@ -88,8 +101,7 @@ func TestASilentStreamIsAFindingOnlyIfItsNodeStayedInReach(t *testing.T) {
 		}
 	})
 	t.Run("nodes that answer all but their subscribers", func(t *testing.T) {
-		// The recorder's first connection to each node is the one for calls.
-		report := recordAround(t, binary, func(l *Lab, door *doorway) { door.silence(len(l.URLs)) })
+		report := recordAround(t, binary, func(l *Lab, door *doorway) { door.silence(true) })
 		if len(report.Late[reachesTheEnd]) != 4 {
 			t.Error(report)
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,10 +29,14 @@ type message struct {
 	} `json:"params"`
 }
 
-func dial(ctx context.Context, url string) (*websocket.Conn, error) {
+// ForCalls is the User-Agent of the connections that carry no subscription. A subscriber gives its name.
+const ForCalls = "calls"
+
+func dial(ctx context.Context, url, agent string) (*websocket.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
-	socket, _, err := websocket.Dial(ctx, url, nil) //nolint:bodyclose // The library closes it.
+	options := &websocket.DialOptions{HTTPHeader: http.Header{"User-Agent": {agent}}}
+	socket, _, err := websocket.Dial(ctx, url, options) //nolint:bodyclose // The library closes it.
 	if err == nil {
 		socket.SetReadLimit(-1)
 	}
@@ -86,7 +91,7 @@ func (l *link) closeOnceDead(ctx context.Context) {
 
 func (n *node) maintain(ctx context.Context) {
 	for sleep(ctx, 50*time.Millisecond) {
-		socket, err := dial(ctx, n.url)
+		socket, err := dial(ctx, n.url, ForCalls)
 		if err != nil {
 			continue
 		}

@@ -165,8 +165,9 @@ func (r *recorder) fetchChain(ctx context.Context) error {
 		group.Go(func() {
 			for number := uint64(1); number <= last && missing[i] == nil; number++ {
 				params := wire.Params{Number: number, SubBlocks: int(number)%len(validators) == i}
-				if r.insist(ctx, n, Entry{Kind: "block", Params: params}) == nil {
-					missing[i] = fmt.Errorf("%s lacks block %d", n.url, number)
+				if question := (Entry{Kind: "block", Params: params}); r.insist(ctx, n, question) == nil {
+					last := r.call(n, question)
+					missing[i] = fmt.Errorf("%s lacks block %d: connected %v, result %+v, error %+v", n.url, number, n.link.Load() != nil, last.Result, last.Error)
 				}
 			}
 		})

@@ -80,7 +80,7 @@ func (s *subscriber) follow(ctx context.Context, n *node, stay time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, stay)
 	defer cancel()
 	start := Now()
-	socket, err := dial(ctx, n.url)
+	socket, err := dial(ctx, n.url, s.name)
 	if err != nil {
 		return
 	}
