@@ -16,7 +16,8 @@ No record was ever old, and no chain had a smallest unit. Once a key had run twi
 | Check fences for every seat without a twin. | | One that loses its disk and changes sides is exempt too. Its new witnesses cannot know what it did, and in 1 of 1,500 it used a mark twice. |
 
 One false alarm was older: the judge took chain time from the markers of two removed validators. It now counts only members.
-Another came with version 4, in 5 of 500 seeds of `storm-keys`. A key that goes with its sponsor and is added again has a new budget, which the check by receipts did not know. It now allows either budget in that case, and the reference ledger decides.
+Another came with version 4, in 5 of 500 seeds of `storm-keys`. A key that goes with its sponsor and is added again has a new budget, which the check by receipts did not know. At first it then allowed either budget, which was looser than needed.
+It now works out from the receipts which keys go, and so also finds a payment by one that should have gone. `TestTheJudgeKnowsWhichKeysGoWithARevokedOne` holds it to that.
 
 ## The sweeps
 

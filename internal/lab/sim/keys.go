@@ -1,7 +1,7 @@
 package sim
 
 import (
-	"cmp"
+	"maps"
 	"slices"
 
 	"kestrel/chain"
@@ -129,46 +129,76 @@ func (t *keyTrail) check(w *world, p *partial, r *chain.Receipt) {
 	}
 }
 
-// An allowance is what a key has spent in its present period, if its budget began at a time.
-type allowance struct {
-	since chain.Expiry
-	spent chain.Amount
+// A heldKey is what the receipts say of a key that an account has. The first key has rank 0, until it is authorized again.
+type heldKey struct {
+	since    chain.Expiry
+	spent    chain.Amount
+	rank     int
+	sponsors []chain.Address
 }
 
+// heldKeys follows "Origins" in docs/protocol.md, for an account whose keys are changed only by a few owner keys.
+type heldKeys map[chain.Address]heldKey
+
 // standing replays what the branch has done with the key that signed a receipt.
-//
-// No receipt says whether a key went with one that it descends from. If it is authorized again after that, its budget may have begun anew.
 func (t keyTrail) standing(p *partial, r *chain.Receipt) (revoked, authorized bool, spent chain.Amount) {
-	key, authorized, period := r.SignedBy(), !r.HasSigner(), chain.Expiry(budgets[r.SignedBy()].Period)
-	possible, sponsor, mayHaveGone := []allowance{{}}, r.Payer, false
+	key, held, once := r.SignedBy(), heldKeys{r.Payer: {}}, !r.HasSigner()
 	for i := range t {
 		past, in := &t[i].receipt, t[i].in
 		if past.Payer != r.Payer || !p.extends(in) {
 			continue
 		}
 		switch change := past.KeyChange(); {
-		case change.Key == key && change.Action == chain.RevokeKey:
-			revoked, authorized, possible = revoked || authorized, false, []allowance{{}}
+		case change.Action == chain.AuthorizeKey:
+			held.authorize(change.Key, past.SignedBy(), i+1, in.Slot.Second())
+			once = once || change.Key == key
 		case change.Action == chain.RevokeKey:
-			mayHaveGone = mayHaveGone || change.Key == sponsor || change.Key == r.Payer
-		case change.Key == key && change.Action == chain.AuthorizeKey:
-			if fresh := (allowance{since: in.Slot.Second()}); !authorized {
-				possible = []allowance{fresh}
-			} else if mayHaveGone {
-				possible = append(possible, fresh)
+			if in.committee.protocol.Rules().RevokesDescendants && change.Key != past.SignedBy() {
+				held.dropDescendants(change.Key, past.SignedBy())
 			}
-			revoked, authorized, sponsor, mayHaveGone = false, true, past.SignedBy(), false
+			delete(held, change.Key)
 		case past.SignedBy() == key:
-			for i := range possible {
-				possible[i].charge(past.Amount, period, in.Slot, p.Slot)
-			}
+			held.charge(key, past.Amount, in.Slot.Second(), p.Slot.Second())
 		}
 	}
-	return revoked, authorized, slices.MinFunc(possible, func(a, b allowance) int { return cmp.Compare(a.spent, b.spent) }).spent
+	k, authorized := held[key]
+	return once && !authorized, authorized, k.spent
 }
 
-func (a *allowance) charge(amount chain.Amount, period chain.Expiry, then, now chain.Slot) {
-	if period == 0 || (then.Second()-a.since)/period == (now.Second()-a.since)/period {
-		a.spent += amount
+func (h heldKeys) authorize(key, by chain.Address, rank int, now chain.Expiry) {
+	k, has := h[key]
+	if !has {
+		k.since = now
+	}
+	var sponsors []chain.Address
+	for _, sponsor := range h[by].sponsors {
+		if sponsor != by || !slices.Contains(sponsors, by) {
+			sponsors = append(sponsors, sponsor)
+		}
+	}
+	k.rank, k.sponsors = rank, append(sponsors, by)
+	h[key] = k
+}
+
+func (h heldKeys) dropDescendants(of, by chain.Address) {
+	signer := h[by]
+	cleared := func(key chain.Address) bool {
+		k := h[key]
+		return k.rank > 0 && (!slices.Contains(k.sponsors, of) || slices.Contains(signer.sponsors, of) && k.rank <= signer.rank)
+	}
+	maps.DeleteFunc(h, func(key chain.Address, k heldKey) (goes bool) {
+		for _, sponsor := range k.sponsors {
+			goes = sponsor == of || goes && !cleared(sponsor)
+		}
+		return goes && !cleared(key)
+	})
+}
+
+// charge counts a payment only if it falls in the period that runs now.
+func (h heldKeys) charge(key chain.Address, amount chain.Amount, then, now chain.Expiry) {
+	k, period := h[key], chain.Expiry(budgets[key].Period)
+	if period == 0 || (then-k.since)/period == (now-k.since)/period {
+		k.spent += amount
+		h[key] = k
 	}
 }

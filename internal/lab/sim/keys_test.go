@@ -1,6 +1,10 @@
 package sim
 
-import "testing"
+import (
+	"testing"
+
+	"kestrel/chain"
+)
 
 // keyPlants are bugs in the authority of keys.
 var keyPlants = []plant{
@@ -20,4 +24,43 @@ var keyPlants = []plant{
 
 func TestNoKeyExceedsItsBudgetOrOutlivesItsRevocation(t *testing.T) {
 	sweepReaching(t, stormyKeys, 120, AddedKeyPaid, LostBudgetRace, AfterRevocation, RecoveredAccount, Restore, Revocation)
+}
+
+func TestTheJudgeKnowsWhichKeysGoWithARevokedOne(t *testing.T) {
+	first, laptop, phone := chain.Address{1}, laptopKey.Account(), phoneKey.Account()
+	change := func(action chain.KeyAction) func(by, key chain.Address) chain.Receipt {
+		return func(by, key chain.Address) chain.Receipt {
+			purchase, err := chain.Purchase{Payer: first, Payee: first}.WithKeyChange(chain.KeyChange{Action: action, Key: key, Grant: chain.Grant{Rights: chain.AllRights}})
+			if err != nil {
+				t.Fatal(err)
+			}
+			return chain.Receipt{Purchase: purchase, Signer: by}
+		}
+	}
+	adds, revokes := change(chain.AuthorizeKey), change(chain.RevokeKey)
+	pays := chain.Receipt{Purchase: chain.Purchase{Payer: first, Amount: 3}, Signer: phone}
+	for name, c := range map[string]struct {
+		story []chain.Receipt
+		stays bool
+	}{
+		"its sponsor is revoked":        {[]chain.Receipt{adds(first, laptop), adds(laptop, phone), pays, revokes(first, laptop)}, false},
+		"its sponsor revokes itself":    {[]chain.Receipt{adds(first, laptop), adds(laptop, phone), pays, revokes(laptop, laptop)}, true},
+		"it was added before the heir":  {[]chain.Receipt{adds(first, phone), adds(first, laptop), pays, revokes(laptop, first)}, true},
+		"it was added after the heir":   {[]chain.Receipt{adds(first, laptop), adds(first, phone), pays, revokes(laptop, first)}, false},
+		"another key has taken it over": {[]chain.Receipt{adds(first, laptop), adds(laptop, phone), pays, adds(first, phone), revokes(first, laptop)}, true},
+	} {
+		p := &partial{committee: &committee{protocol: chain.LatestProtocol}}
+		var trail keyTrail
+		for _, r := range append(c.story, adds(first, phone)) {
+			paid := settlement{in: p}
+			paid.receipt.Receipt = r
+			trail = append(trail, paid)
+		}
+		if revoked, authorized, _ := trail[:len(c.story)].standing(p, &pays); authorized != c.stays || revoked == c.stays {
+			t.Errorf("%s: authorized is %v, and revoked %v", name, authorized, revoked)
+		}
+		if _, _, spent := trail.standing(p, &pays); (spent == pays.Amount) != c.stays {
+			t.Errorf("%s: once authorized again, it has spent %d", name, spent)
+		}
+	}
 }
