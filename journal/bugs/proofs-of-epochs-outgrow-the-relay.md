@@ -1,6 +1,6 @@
 # The proofs of epochs outgrew the relay's message, and no new read node could follow
 
-**Partly open:** see [the known issues](../../docs/known-issues.md#halts).
+**Partly open:** see [the known issues](../../docs/known-issues.md#clients).
 
 **Found by** an independent test of the epochs: `epochs/proofs-of-epochs-outgrow-the-relay`.
 
@@ -15,6 +15,7 @@ A list that does not fit is now cut into batches, none of which but the last end
 Shorter lists stay whole, because a node on an abandoned branch can judge the proofs only as a whole.
 
 **What is left.** A node on an abandoned branch may refuse a batch. Disks and `kestrel_epochs` keep the long form, and each proof's succession is verified anew, so an old chain is slow to connect to.
+In `TestKnownIssueAChainTwiceAsOldCostsThriceTheBytesToConnect`, a client reads 300 KB after 30 changes of one operator and one validator, and 957 KB after 60.
 
 **Cost.** Protocol: earlier builds cannot read a packed list. It is used only once the successions repeat 256 acts, so the messages of any younger chain are unchanged.
 
