@@ -121,4 +121,4 @@ The property tests now take their seed from the commit, so one commit has one re
 The load is the previous release's program. An interrupt makes it drop its open purchases and its record of the chain, so we could not just start a long one and stop it.
 Each shift is instead launched ahead, with the time at which the one before it ends, and the checker takes all their histories together.
 
-**Not cured.** The three tests of several hosts still give their processes 10 to 13 s to get ready, because hosts agree on their start beforehand. They passed twice each with the race detector, on two shared cores.
+The three tests of several hosts gave their processes 10 to 13 s to get ready. That has [since been cured](bugs/hosts-had-a-fixed-time-to-start.md), and so has [the stopping validator's failure](bugs/stopping-node-drops-unread-sends.md).
