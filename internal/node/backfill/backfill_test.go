@@ -655,3 +655,25 @@ func TestThePaymentsInAGapThatEndsAtTheRetentionAreFoundByTheirIDs(t *testing.T)
 		w.findAllByID(t)
 	})
 }
+
+func TestManyJumpsThatNobodyFillsCostNoOldHistory(t *testing.T) {
+	const old = 10
+	w := newWorld(0)
+	w.grow(old)
+	w.follow()
+	for range 70 {
+		w.skip(t, 0)
+	}
+	w.skipper.Restart()
+	for block := range uint64(old) {
+		_, err := w.skipper.Block(api.BlockParams{Number: block + 1, Receipts: true})
+		if answer, failure := w.skipper.Payments.Payment(w.ids[3*block], 0, false); err != nil || answer.State != api.StateFinal {
+			t.Fatalf("block %d gives %v, and its payment %v", block+1, err, failure)
+		}
+	}
+	w.compare(t, len(w.ids))
+	for gap := w.gap(t); gap != nil; gap = w.gap(t) {
+		w.add(t, gap, 1000)
+	}
+	w.compare(t, 0)
+}

@@ -32,10 +32,12 @@ type span struct {
 	from, until chain.Slot
 }
 
+func (s span) slots() chain.Slot { return s.until - min(s.from, s.until) }
+
 const (
 	spanSize = 3 * 8
 	endless  = chain.Slot(math.MaxUint64)
-	// maxSpans bounds the list. The rows of older spans stay, but their silence proves nothing.
+	// maxSpans bounds the list. The rows of a span that leaves it stay, but their silence proves nothing.
 	maxSpans = 64
 )
 
@@ -62,7 +64,17 @@ func (h history) covers(expiry chain.Expiry) bool {
 func (h history) jump(from, to *chain.Header) history {
 	h[len(h)-1].until = from.Slot + 1
 	h = append(h, span{after: to.Seq, from: to.Slot + 1, until: endless})
-	return h[max(len(h)-maxSpans, 0):]
+	if len(h) <= maxSpans {
+		return h
+	}
+	// Nothing under the first span is served, so that one has to stay.
+	shortest := 1
+	for i := 2; i < len(h)-1; i++ {
+		if h[i].slots() < h[shortest].slots() {
+			shortest = i
+		}
+	}
+	return slices.Delete(h, shortest, shortest+1)
 }
 
 // cut gives up everything before the header that opens a block.

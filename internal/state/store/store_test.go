@@ -224,3 +224,20 @@ func TestADiskThatFillsUpWhileTheStoreOpensIsAnErrorNotAPanic(t *testing.T) {
 		}
 	}
 }
+
+func TestNoRowIsReadBackAfterItsFlushHasFailed(t *testing.T) {
+	var full atomic.Bool
+	s := mustOpen(t, t.TempDir(), errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if filepath.Ext(op.Path) == ".sst" && full.Load() {
+			return syscall.ENOSPC
+		}
+		return nil
+	})))
+	check(t, s.Write([]Change{{Key: Key{Table: Headers, N: 1}, Value: []byte("header")}}))
+	for _, isFull := range []bool{true, false} {
+		full.Store(isFull)
+		if _, err := s.Reread(Headers, 1); !errors.Is(err, ErrDiskFull) {
+			t.Errorf("the disk is still full: %v; got %v", isFull, err)
+		}
+	}
+}
