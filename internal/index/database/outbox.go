@@ -86,7 +86,11 @@ func webhookFor(account chain.Address, r *api.Receipt) (kind string, moved chain
 	}
 	switch {
 	case r.IsKeyChange(): // No stranger can cause one, and the owner may have only the delay in which to object.
-		return api.KeyWebhooks[r.KeyChange().Action], ^chain.Amount(0)
+		action, weight := r.KeyChange().Action, ^chain.Amount(0)
+		if action == chain.StopAccount || action == chain.ResumeAccount { // A guardian could bury its recovery under these.
+			weight /= 10
+		}
+		return api.KeyWebhooks[action], weight
 	case r.IsHold():
 		kind = api.WebhookHoldPlaced
 	case r.IsRelease():

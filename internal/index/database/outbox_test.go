@@ -18,3 +18,20 @@ func TestAnExpiryKeepsItsIDOnlyWithItsFigures(t *testing.T) {
 		}
 	}
 }
+
+func TestAGuardiansStopsDoNotHoldUpTheNewsOfItsRecovery(t *testing.T) {
+	priority := func(change chain.KeyChange) int64 {
+		p, err := chain.Purchase{Payer: chain.Address{1}, Payee: chain.Address{2}}.WithKeyChange(change)
+		if err != nil {
+			t.Fatal(err)
+		}
+		_, moved := webhookFor(p.Payee, &api.Receipt{Receipt: chain.Receipt{Purchase: p, Outcome: chain.Paid}})
+		return priorityOf(moved)
+	}
+	recovery := priority(chain.KeyChange{Action: chain.RecoverAccount, Key: chain.Address{3}})
+	for _, action := range []chain.KeyAction{chain.StopAccount, chain.ResumeAccount} {
+		if got := priority(chain.KeyChange{Action: action}); got >= recovery || got <= priorityOf(1e15) {
+			t.Errorf("%v has priority %d, and a recovery %d", action, got, recovery)
+		}
+	}
+}
