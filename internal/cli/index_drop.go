@@ -31,7 +31,7 @@ func (c *indexDropCommand) Run(ctx context.Context, out io.Writer) error {
 		return wrongSettings(err)
 	}
 	defer db.Close()
-	if _, err := db.Progress(ctx); err != nil {
+	if err := db.CheckSchema(ctx); err != nil {
 		return fmt.Errorf("cannot read the database; has an index of this version run on it? %w", err)
 	}
 	if err := db.DropBefore(ctx, c.Before.Year(), c.Before.Month()); err != nil {

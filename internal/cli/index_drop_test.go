@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"database/sql"
 	"testing"
 	"time"
 
@@ -34,6 +35,22 @@ func TestTheCommandDropsOnlyMonthsThatHaveEnded(t *testing.T) {
 		}
 		expect("2020-01", 0, "nothing so old")
 		expect("2020-03", 1, "^$")
+		rows, err := sql.Open("sqlite", w.key+".db")
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer rows.Close()
+		shiftSchema := func(by int) {
+			if _, err := rows.Exec("DELETE FROM migrations WHERE number < (SELECT MAX(number) FROM migrations); UPDATE migrations SET number = number + ?", by); err != nil {
+				t.Fatal(err)
+			}
+		}
+		for _, by := range []int{1, -1} {
+			shiftSchema(by)
+			expect("2020-02", 1, "^$")
+			shiftSchema(-by)
+			expect("2020-01", 0, "nothing so old")
+		}
 		expect("2020-02", 0, "before 2020-01-31T10:00:00Z")
 		expect("2019-12", 0, "before 2020-01-31T10:00:00Z")
 	})

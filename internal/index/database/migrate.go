@@ -40,6 +40,17 @@ func (db *DB) Upgrade(ctx context.Context) error {
 	return db.Migrate(ctx)
 }
 
+// CheckSchema fails unless the schema is just the one that Migrate makes. It is for a command that writes beside an index, which may be of another version.
+func (db *DB) CheckSchema(ctx context.Context) error {
+	names, _ := fs.Glob(migrations, "migrations/*.sql") // The pattern is sound.
+	var applied int
+	err := db.reads.QueryRowContext(ctx, "SELECT COALESCE(MAX(number), 0) FROM migrations").Scan(&applied)
+	if err == nil && applied != len(names) {
+		return fmt.Errorf("%w: its schema has version %d, and this program's has %d", ErrIncompatible, applied, len(names))
+	}
+	return err
+}
+
 func (db *DB) migrate(ctx context.Context, names []string) error {
 	begin := func(conn *sql.Conn) (*sql.Tx, error) { return conn.BeginTx(ctx, nil) } // The tables need not exist yet.
 	return transact(ctx, db.writes, begin, func(tx transaction) error {
