@@ -67,7 +67,10 @@ func (b *Backfill) salvage(ctx context.Context, pace *pacer, gapLeft bool) {
 	fetchFrom := func(place string) func(*store.Store) bool {
 		return func(other *store.Store) bool {
 			if blocks, err := b.Replica.SavedIn(other); err == nil {
-				from := savedSource{place, shelf{other, blocks}, blocks}
+				from := savedSource{place, shelf{store: other, blocks: blocks}, blocks}
+				if place == setAside {
+					from.shelf.find = blocks.FindRest
+				}
 				gaps, bodies, rows := b.salvageGaps(ctx, pace, from), b.salvageBodies(ctx, pace, from), b.salvageDamaged(ctx, pace, from)
 				gained = gained || gaps || bodies || rows
 			}
@@ -149,7 +152,8 @@ func (b *Backfill) salvageGaps(ctx context.Context, pace *pacer, from savedSourc
 	gap, _ := b.Replica.History.Gap(pace.rest)
 	for gap != nil && ctx.Err() == nil {
 		var pieces []*replica.Piece
-		if !from.isOtherSide(gap) {
+		seq, hash, _ := gap.Want()
+		if from.FindHeader(seq, hash); !from.isOtherSide(gap) {
 			pieces = b.askFor(ctx, from, gap, pace)
 		}
 		if len(pieces) > 0 {
@@ -180,6 +184,7 @@ func (b *Backfill) salvageBodies(ctx context.Context, pace *pacer, from savedSou
 		if wanted == nil {
 			break
 		}
+		from.FindHeader(wanted.Seq, wanted.Hash)
 		_, answer := from.ask(ctx, b.wantBodies(wanted))
 		pieces, _ := decodeAnswer(b.Replica, answer, wanted.Seq, wanted.Hash) // The folder may be of a branch that was undone.
 		filled, err := b.fillBodies(pieces)
@@ -194,6 +199,7 @@ func (b *Backfill) salvageBodies(ctx context.Context, pace *pacer, from savedSou
 func (b *Backfill) salvageDamaged(ctx context.Context, pace *pacer, from savedSource) (gained bool) {
 	before := b.Replica.History.Repair()
 	for _, spoilt := range before {
+		from.FindHeader(spoilt.Seq, spoilt.Hash)
 		b.fetchAgain(ctx, from, pace, spoilt)
 	}
 	return len(b.Replica.History.Repair()) < len(before)

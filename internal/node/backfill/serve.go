@@ -44,7 +44,7 @@ func (b *Backfill) serve(ctx context.Context) {
 func (b *Backfill) answer(w *want) []byte { return b.answerUpTo(b.Replica.Tips().Final.Seq, w) }
 
 func (b *Backfill) answerUpTo(latest uint64, w *want) []byte {
-	return shelf{b.Store, b.Replica}.answerUpTo(latest, w)
+	return shelf{store: b.Store, blocks: b.Replica}.answerUpTo(latest, w)
 }
 
 // A shelf is a folder from which wants are answered: the node's own, or one in its bucket.
@@ -56,6 +56,8 @@ type shelf struct {
 		StoredReceipts(*chain.Header) ([]byte, error)
 		Certificate(seq uint64) *chain.Certificate
 	}
+	// find, unless it is nil, searches for a partial block's rows before they are read.
+	find func(seq uint64)
 }
 
 func (s shelf) answerUpTo(latest uint64, w *want) []byte {
@@ -77,6 +79,9 @@ func (s shelf) answerUpTo(latest uint64, w *want) []byte {
 }
 
 func (s shelf) appendPiece(answer []byte, seq uint64, detail detail) (_ []byte, ok bool) {
+	if s.find != nil {
+		s.find(seq)
+	}
 	var whole []byte
 	if detail != inBrief {
 		whole, _ = s.store.Get(store.Wholes, seq)

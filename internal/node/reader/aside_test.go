@@ -2,8 +2,12 @@ package reader
 
 import (
 	"errors"
+	"maps"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -13,6 +17,7 @@ import (
 	"kestrel/client"
 	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/lab/disktest"
+	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/state/replica"
 	"kestrel/internal/state/store"
@@ -112,4 +117,87 @@ func TestAnArchiveWithoutABucketGivesUpADamagedCheckpointThatNobodyReads(t *test
 		check(t, stop())
 		check(t, a.verify(data))
 	})
+}
+
+// The archive has no bucket, and its seed has pruned all but the latest blocks. A table holds only the places of the rows, whose values are sound.
+func TestADamagedTableCostsTheOnlyArchiveNoBlock(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		a, sound := &archiving{T: t, net: memnet.New(), network: chaintest.NewNetwork(3, 2, 1000)}, t.TempDir()
+		a.startValidator(replica.Options{CheckpointEvery: 50, KeepBodies: true, Retain: 150})
+		random := rand.New(rand.NewPCG(*damageSeed, 1))
+		for range 4 {
+			a.growVaried(random, 60)
+			a.save(sound, 0)
+		}
+		a.grow(100)
+		files, err := disktest.Files(sound)
+		check(t, err)
+		cases := 0
+		for _, name := range slices.Sorted(maps.Keys(files)) {
+			if filepath.Ext(name) != ".sst" {
+				continue
+			}
+			for _, at := range []int{random.IntN(len(files[name])), len(files[name]) - 1, -1} { // a block of rows, the footer, and the whole file
+				data := t.TempDir()
+				check(t, os.CopyFS(data, os.DirFS(sound)))
+				check(t, os.Remove(filepath.Join(data, name)))
+				if at >= 0 {
+					check(t, os.WriteFile(filepath.Join(data, name), disktest.Harms["a flipped bit"](slices.Clone(files[name]), at), 0o644))
+				}
+				for run := range 2 { // Damage to its database stops a node once.
+					_, stop := a.start(data, true, a.validator)
+					time.Sleep(time.Minute)
+					if err := stop(); run > 0 || !errors.Is(err, store.ErrCorrupt) {
+						check(t, err)
+					}
+				}
+				if err := a.verify(data); err != nil {
+					t.Errorf("after damage to %s at %d of %d: %v", name, at, len(files[name]), err)
+				}
+				if store.HasSetAside(data) {
+					cases++
+				}
+			}
+		}
+		if cases < 3 {
+			t.Errorf("only %d folders were set aside", cases)
+		}
+	})
+}
+
+func TestKnownIssueALostTableHidesBlocksUnderAHole(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		a, data := &archiving{T: t, net: memnet.New(), network: chaintest.NewNetwork(3, 2, 1000)}, t.TempDir()
+		a.startValidator(replica.Options{CheckpointEvery: 50, KeepBodies: true, Retain: 150})
+		a.save(data, 100)
+		a.save(data, 0) // A start writes the log to a table.
+		tables, _ := filepath.Glob(filepath.Join(data, "rows", "*.sst"))
+		check(t, os.Remove(tables[len(tables)-1]))
+		a.grow(400) // The seed prunes what no archive has had.
+		url, stop := a.start(data, true, a.validator)
+		time.Sleep(time.Minute)
+		served := a.countServed(url, 100)
+		check(t, stop())
+		knownissue.Expect(t, "blocks whose values are sound do not come back", store.HasSetAside(data) && served < 100)
+	})
+}
+
+// growVaried makes blocks of two parts, which are empty, or have references, declines, transfers, or several runs of receipts.
+func (a *archiving) growVaried(random *rand.Rand, blocks int) {
+	for part := range 2 * blocks {
+		count := random.IntN(3)
+		if part == blocks {
+			count = 300
+		}
+		var payments []chain.Payment
+		if part%50 == 7 {
+			payments = append(payments, *a.network.Transfer(0, random.Uint64N(1000), 1, 1))
+		}
+		for range count {
+			p := a.network.Purchase(0, 1, chain.Amount(1+random.IntN(2)*1e6))
+			p.Reference = strings.Repeat("r", random.IntN(3)*20)
+			payments = append(payments, a.network.Signed(p)...)
+		}
+		a.source.LockAt(a.source.Seal(part%2 == 1, nil, payments...).Seq)
+	}
 }

@@ -82,6 +82,9 @@ func appendForm(b []byte, form int, r *chain.Receipt) []byte {
 	return b
 }
 
+// SameForm reports whether the first bytes of two receipts differ at most in the outcome.
+func SameForm(a, b byte) bool { return a>>2 == b>>2 }
+
 // CheckSize refuses a number of receipts that cannot have so many bytes, before any room is made for them.
 func CheckSize(count, size int) error {
 	if count > chain.MaxPartialPayments || count*minReceiptSize > size {

@@ -27,6 +27,9 @@ func NewRun(scratch *[]byte, receipts []chain.Receipt, parties []ledger.Parties,
 	return run
 }
 
+// WithoutReferences returns the bytes before the references.
+func (r Run) WithoutReferences() []byte { return r.Bytes[:r.referencesAt] }
+
 // AppendJoined appends runs of one slot as if they were one.
 func AppendJoined(b []byte, runs []Run) []byte {
 	size := 0

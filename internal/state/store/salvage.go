@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/record"
@@ -26,6 +27,10 @@ type damagedFolder struct {
 	onlyLogs bool
 	// tables are those that can be opened, once a row has been looked for there.
 	tables []*sstable.Reader
+	// The rest belong to Store.Search. finds has the latest last.
+	listed         map[series][]*volume
+	finds          []find
+	failedSearches [256]int
 }
 
 // openDamaged does without the manifest, unless the database opens with all of its batches.
@@ -105,19 +110,32 @@ func (f *damagedFolder) Get(key Key) ([]byte, error) {
 	return value, nil
 }
 
-// searchTables reads each table by itself. To the database, one bad block hides all older rows in its range, which may be all headers.
-// The row may have been replaced since, so the caller must verify it.
-func (f *damagedFolder) searchTables(key Key) ([]byte, error) {
+// row returns a row as it lies in the database, and reports whether that could answer. If not, it reads each table by itself:
+// to the database, one bad block hides all older rows in its range, which may be all headers. The row may have been replaced since, so the caller must verify it.
+func (f *damagedFolder) row(key Key) (row []byte, sure bool) {
+	if row, err := f.database.Get(key); err == nil && (row != nil || !f.onlyLogs) {
+		return row, true
+	}
+	for _, found := range slices.Backward(f.finds) {
+		if found.key == key {
+			return found.pointer.encode(), false
+		}
+	}
 	if f.tables == nil {
 		f.tables = openTables(f.logs.Dirname)
 	}
-	var row []byte
 	var newest pebble.SeqNum
 	for _, table := range f.tables {
 		if found, written := rowIn(table, key.encode()); len(found) > 0 && written >= newest {
 			row, newest = found, written
 		}
 	}
+	return row, false
+}
+
+// searchTables returns the value of a row about which the database cannot answer.
+func (f *damagedFolder) searchTables(key Key) ([]byte, error) {
+	row, _ := f.row(key)
 	if len(row) > 0 && row[0] == valueFollows {
 		return row[1:], nil
 	} else if p, err := chain.Decode[pointer](row); err == nil {

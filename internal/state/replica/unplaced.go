@@ -1,0 +1,132 @@
+package replica
+
+import (
+	"kestrel/chain"
+	"kestrel/internal/state/ledger"
+	"kestrel/internal/state/receiptblock"
+	"kestrel/internal/state/store"
+)
+
+// A damaged table loses the places of rows, and not their values. A partial block's hash leads to all of those again:
+// it identifies the header, which identifies the sub-blocks and the certificate, and the sub-blocks identify the receipts.
+
+// FindHeader searches for a header if the folder's database has lost it.
+func (s *SavedBlocks) FindHeader(seq uint64, hash chain.Hash) {
+	if seq == 0 || !s.blocks.store.IsUnplaced(store.Headers, seq) {
+		return
+	}
+	s.blocks.store.Search(store.Headers, seq, seq, be.AppendUint64(nil, seq), func(read func(offset, size int) []byte) (int, [][]byte) {
+		row := read(0, chain.HeaderSize)
+		if h, err := chain.Decode[chain.Header](row); err != nil || h.Hash != hash {
+			return 0, nil
+		}
+		return 0, [][]byte{row}
+	})
+}
+
+// FindRest does the same for the other rows of a partial block whose header can be read, and for its parent's header.
+func (s *SavedBlocks) FindRest(seq uint64) {
+	h, err := s.Header(seq)
+	if err != nil {
+		return
+	}
+	s.FindHeader(seq-1, h.Parent)
+	if s.blocks.store.IsUnplaced(store.Wholes, seq) {
+		s.findWhole(h)
+	}
+	if s.blocks.store.IsUnplaced(store.Certificates, seq) {
+		s.findCertificate(h)
+	}
+	for run := range runCount(h) {
+		if s.blocks.store.IsUnplaced(store.Receipts, runKey(seq, run)) {
+			s.findReceipts(h)
+			break
+		}
+	}
+}
+
+// firstValue returns the bytes that one value takes at the beginning of some data, or nil.
+func firstValue(data []byte, read func(*chain.Decoder)) []byte {
+	d := chain.NewDecoder(data)
+	if read(d); d.Failed() {
+		return nil
+	}
+	return data[:len(data)-len(d.Rest())]
+}
+
+func (s *SavedBlocks) findWhole(h *chain.Header) {
+	const largest = 256 << 20
+	s.blocks.store.Search(store.Wholes, h.Seq, h.Seq, h.Signature[:], func(read func(offset, size int) []byte) (int, [][]byte) {
+		start := len(h.Signature) - chain.HeaderSize
+		for size := 4 << 10; size <= largest; size *= 4 {
+			data := read(start, size)
+			if row := firstValue(data, new(chain.Whole).Read); row != nil {
+				return start, [][]byte{row}
+			} else if len(data) < size {
+				break
+			}
+		}
+		return 0, nil
+	})
+}
+
+func (s *SavedBlocks) findCertificate(h *chain.Header) {
+	const beforeHash, largest = 16, 64 + chain.MaxValidators*(1+len(chain.Signature{}))
+	s.blocks.store.Search(store.Certificates, h.Seq, h.Seq, h.Hash[:], func(read func(offset, size int) []byte) (int, [][]byte) {
+		var c chain.Certificate
+		row := firstValue(read(-beforeHash, largest), c.Read)
+		if row == nil || c.Seq != h.Seq || s.own.network().VerifyCertificate(&c) != nil {
+			return 0, nil
+		}
+		return -beforeHash, [][]byte{row}
+	})
+}
+
+// findReceipts goes by the end of the first receipt, which depends neither on its outcome nor on the numbers of its accounts.
+func (s *SavedBlocks) findReceipts(h *chain.Header) {
+	row, _ := s.blocks.store.Get(store.Wholes, h.Seq) // Without it, there is nothing to go by.
+	whole, err := chain.Decode[chain.Whole](row)
+	if err != nil || whole.Hash != h.Hash {
+		return
+	}
+	receipts := whole.Unexecuted()
+	for i := range receipts {
+		receipts[i].Outcome = chain.Paid
+	}
+	parties := make([]ledger.Parties, len(receipts))
+	largest := len(receiptblock.Append(nil, receipts, parties, h.Slot)) + len(receipts) // A decline adds a byte.
+	first := receiptblock.NewRun(new([]byte), receipts[:1], parties[:1], h.Slot).WithoutReferences()
+	before := len(first) - len(chain.Salt{}) - 2 // The amount and the expiry take a byte or more each.
+	s.blocks.store.Search(store.Receipts, runKey(h.Seq, 0), h.Seq, first[before:], func(read func(offset, size int) []byte) (int, [][]byte) {
+		// It is a byte longer if it was declined, and shorter where a number stands for an address.
+		for i, opening := range read(-before-1, 2+2*len(chain.Address{})) {
+			start := i - before - 1
+			if !receiptblock.SameForm(opening, first[0]) {
+				continue
+			}
+			if runs := s.cutRuns(h, read(start, largest)); runs != nil {
+				return start, runs
+			}
+		}
+		return 0, nil
+	})
+}
+
+// cutRuns returns a header's runs of receipts, if the data begins with them.
+func (s *SavedBlocks) cutRuns(h *chain.Header, data []byte) (runs [][]byte) {
+	size := 0
+	for left := int(h.Count); left > 0; left -= runLength {
+		count := min(left, runLength)
+		run := firstValue(data[size:], func(d *chain.Decoder) {
+			s.own.readReceipts(d, nil, make([]chain.Receipt, count), make([]ledger.Parties, count), h.Slot)
+		})
+		if run == nil {
+			return nil
+		}
+		runs, size = append(runs, run), size+len(run)
+	}
+	if frame, err := s.own.DecodeReceipts(h, data[:size]); err != nil || frame.Postponed() {
+		return nil
+	}
+	return runs
+}
