@@ -631,6 +631,7 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [One crash stranded a restart that had begun with emptied disks](crash-strands-a-restart-that-had-begun.md)
 - [The chain needed an order if its processes crashed just as the members changed](crashes-as-members-change-need-an-order.md)
 - [A damaged segment made an archive exit at every start](damaged-segment-makes-an-archive-crash-for-ever.md)
+- [One damaged table cost the only archive final blocks](damaged-table-costs-the-only-archive-blocks.md)
 - [An index answered while `pg_restore --data-only` was loading its rows](data-only-restore-goes-unnoticed.md)
 - [A node whose `data` was a file was restarted for ever](data-that-is-a-file-restarts-for-ever.md)
 - [A stranger's waits and declines delayed other tills](declines-wake-a-strangers-waits.md)
@@ -684,6 +685,7 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [Hosts had a fixed time to get ready](hosts-had-a-fixed-time-to-start.md)
 - [An X25519 key in an HSM got an address](hsm-x25519-key-gets-an-address.md)
 - [A hung store held up recent history](hung-store-holds-up-recent-history.md)
+- [`index-drop` changed a database of another version](index-drop-ignores-the-schema.md)
 - [An index never saw another seal](index-never-sees-another-seal.md)
 - [An index of one part's payee summed too few of a split's refunds](index-of-one-part-sums-too-few-refunds.md)
 - [An index overstated a payment that claimed to be a refund](index-overstates-a-payment-that-claims-to-refund.md)
@@ -733,6 +735,7 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [One key's mandates shared their nonces](mandates-share-their-nonces.md)
 - [A bit in a young folder's manifest made paid purchases expired again](manifest-bit-makes-paid-purchases-expired-again.md)
 - [The manual overwrote a running node's access file](manual-overwrites-the-access-file.md)
+- [After 64 snapshots, an archive no longer served its oldest history](many-jumps-hide-the-oldest-history.md)
 - [A mended bad sector stopped all saves and backups](mended-bad-sector-stops-all-saves-and-backups.md)
 - [The index's migration dropped an operator's own tables](migration-drops-tables-that-it-did-not-make.md)
 - [A missing group hid deposits](missing-group-hides-deposits.md)
@@ -870,6 +873,7 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [A starting node hid a halt](starting-node-hides-a-halt.md)
 - [`status` passed nodes of different chains](status-passes-different-chains.md)
 - [The manual's cure for chain time that is ahead changed nothing](stop-does-not-mend-time-that-is-ahead.md)
+- [A guardian's stops could hold up the webhook about its recovery](stops-bury-a-recoverys-webhook.md)
 - [A stranger silenced all subscriptions of a node](stranger-silences-all-subscriptions.md)
 - [A successor called its parent's final transfer pending](successor-calls-a-kept-transfer-pending.md)
 - [Adopting a successor cancelled true `request.paid` and `request.expired` messages for good](successor-cancels-the-end-of-a-request.md)
