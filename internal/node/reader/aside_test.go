@@ -169,10 +169,16 @@ func TestKnownIssueALostTableHidesBlocksUnderAHole(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		a, data := &archiving{T: t, net: memnet.New(), network: chaintest.NewNetwork(3, 2, 1000)}, t.TempDir()
 		a.startValidator(replica.Options{CheckpointEvery: 50, KeepBodies: true, Retain: 150})
-		a.save(data, 100)
-		a.save(data, 0) // A start writes the log to a table.
+		for _, blocks := range []int{50, 50, 0} { // Each start writes the log to a table.
+			a.grow(blocks)
+			_, stop := a.start(data, true, a.validator)
+			time.Sleep(time.Minute)
+			check(t, stop())
+		}
 		tables, _ := filepath.Glob(filepath.Join(data, "rows", "*.sst"))
-		check(t, os.Remove(tables[len(tables)-1]))
+		for _, table := range tables {
+			check(t, os.Remove(table))
+		}
 		a.grow(400) // The seed prunes what no archive has had.
 		url, stop := a.start(data, true, a.validator)
 		time.Sleep(time.Minute)
