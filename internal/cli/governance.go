@@ -50,9 +50,12 @@ func (g *governanceCommand) Run(ctx context.Context, out io.Writer) error {
 	return show(out, g.JSON, answer, text.String())
 }
 
-// whenCurrent asks until a node is current, for half a minute at most, so that a failover does not break a procedure.
+// haltPatience is how long a command that only reads waits for a current node.
+const haltPatience = 30 * time.Second
+
+// whenCurrent asks until a node is current, so that a failover does not break a procedure.
 func whenCurrent[T any](ctx context.Context, ask func() (T, error)) (T, error) {
-	for deadline := time.Now().Add(30 * time.Second); ; {
+	for deadline := time.Now().Add(haltPatience); ; {
 		answer, err := ask()
 		refusal, refused := errors.AsType[*api.Error](err)
 		if !errors.Is(err, client.ErrStale) && (!refused || refusal.Code != api.CodeBehind) {

@@ -50,16 +50,28 @@ type keyChanger func(context.Context, *client.Client, client.Signer, chain.Level
 func (f *keyChangeFlags) change(ctx context.Context, out io.Writer, changer keyChanger) error {
 	return f.withSigner(ctx, f.Key, &f.clientFlags, f.Timeout, func(ctx context.Context, c *client.Client, signer client.Signer) error {
 		receipt, err := changer(ctx, c, signer, chain.Level(f.Wait))
+		if errors.Is(err, client.ErrNoSuchKey) && !f.JSON { // What a stolen key has added may have outlived it.
+			_, _ = io.WriteString(out, keysAfter(client.ReadAs(ctx, signer), c, &receipt))
+		}
 		if err != nil {
 			return explainKeyChange(f.suggestFrom(err))
 		}
 		text := fmt.Sprintf("Done in block %d (%v): %s\n", receipt.Block, receipt.Level, receipt.KeyChange().Describe())
-		if keys, err := c.Keys(client.ReadAs(ctx, signer), receipt.Payee, receipt.Level); err == nil {
-			text += "\n" + describeKeys(&keys)
+		if keys := keysAfter(client.ReadAs(ctx, signer), c, &receipt); keys != "" {
+			text += "\n" + keys
 		}
 		_ = show(out, f.JSON, receipt, text) // The exit code speaks of the change.
 		return nil
 	})
+}
+
+// keysAfter is empty if the keys cannot be read.
+func keysAfter(ctx context.Context, c *client.Client, change *client.Receipt) string {
+	keys, err := c.Keys(ctx, change.Payee, change.Level)
+	if err != nil {
+		return ""
+	}
+	return describeKeys(&keys)
 }
 
 func explainKeyChange(err error) error {

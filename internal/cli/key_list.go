@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -25,8 +26,12 @@ func (k *keyListCommand) Run(ctx context.Context, out io.Writer) error {
 		return err
 	}
 	defer c.Close()
+	ctx, cancel := context.WithTimeout(ctx, haltPatience)
+	defer cancel()
 	keys, err := c.Keys(ctx, chain.Address(k.Account), chain.Level(k.Level))
-	if err != nil {
+	if errors.Is(err, client.ErrNoTime) || errors.Is(err, client.ErrStale) {
+		return exitError{err, exitStale}
+	} else if err != nil {
 		return err
 	}
 	return show(out, k.JSON, keys, describeKeys(&keys))

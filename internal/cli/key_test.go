@@ -62,3 +62,26 @@ func FuzzLongDuration(f *testing.F) {
 		}
 	})
 }
+
+func TestKeyListOutlastsAShortHaltAndGivesUpInALongOne(t *testing.T) {
+	inLatestProtocol(t, func(t *testing.T, w *wallet) {
+		haltFor := func(length time.Duration) {
+			w.Nodes[0].SetHealth(true, true)
+			end := time.AfterFunc(length, func() { w.Nodes[0].SetHealth(true, false) })
+			t.Cleanup(func() { end.Stop() })
+		}
+		haltFor(10 * time.Second)
+		w.expect("key list ME", 0, "^account ")
+		haltFor(time.Minute)
+		w.expect("key list ME", exitStale, "^$")
+	})
+}
+
+func TestRevokingAnAbsentKeyListsThoseThatRemain(t *testing.T) {
+	inLatestProtocol(t, func(_ *testing.T, w *wallet) {
+		w.expect("key authorize SHOP --key KEY --may pay", 0, "")
+		absent := "key revoke --key KEY " + w.Address(2).String()
+		w.expect(absent, exitUsage, "^account .*"+w.Address(1).String())
+		w.expect(absent+" --json", exitUsage, "^$")
+	})
+}
