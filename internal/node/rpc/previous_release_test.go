@@ -144,11 +144,12 @@ func TestACursorWithATillsMarkStillResumes(t *testing.T) {
 
 // In a chain's first epoch, the SDK of 0.1.0 makes only the calls that docs/api.md has any client make.
 func TestKnownIssueAnOldSDKFollowsAChainThatBeganInVersion3(t *testing.T) {
-	var answer string
-	memnet.Test(t, func(t *testing.T) {
-		answer = startIn(t, 3).offering().open("").call(api.MethodSubscribe, "")
-	})
-	knownissue.Expect(t, "it is given receipts that it may misread", strings.Contains(answer, served))
+	for _, version := range []chain.Protocol{3, 4} {
+		memnet.Run(t, fmt.Sprint("version ", version), func(t *testing.T) {
+			answer := startIn(t, version).offering().open("").call(api.MethodSubscribe, "")
+			knownissue.Expect(t, "it is given receipts that it may misread", strings.Contains(answer, served))
+		})
+	}
 }
 
 func TestSubprotocolsOnSeveralLinesCountAsOneList(t *testing.T) {
