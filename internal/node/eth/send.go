@@ -1,6 +1,7 @@
 package eth
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -42,6 +43,21 @@ func (s *Service) sendRaw(ctx context.Context, args arguments) (any, error) {
 	return payment.Transfer.Hash, nil
 }
 
+type arrivalKey struct{}
+
+// Arrived marks the present as the time when a call came in.
+func Arrived(ctx context.Context) context.Context {
+	return context.WithValue(ctx, arrivalKey{}, time.Now())
+}
+
+// syncDeadline counts from the call's arrival, as its caller does. But one that was held up still gets the time to reach a lane.
+func syncDeadline(ctx context.Context, patience time.Duration) time.Time {
+	if arrival, known := ctx.Value(arrivalKey{}).(time.Time); known {
+		patience = max(patience-time.Since(arrival), min(patience, holdFor))
+	}
+	return time.Now().Add(patience)
+}
+
 // sendRawSync is EIP-7966.
 func (s *Service) sendRawSync(ctx context.Context, args arguments) (any, error) {
 	var raw hexutil.Bytes
@@ -50,8 +66,9 @@ func (s *Service) sendRawSync(ctx context.Context, args arguments) (any, error) 
 		return nil, err
 	}
 	patience := time.Duration(min(uint64(timeoutMS), uint64(LongestCall.Milliseconds()))) * time.Millisecond
+	deadline := syncDeadline(ctx, cmp.Or(patience, defaultSyncWait))
 	if patience == 0 {
-		bounded, cancel := context.WithTimeout(ctx, defaultSyncWait)
+		bounded, cancel := context.WithDeadline(ctx, deadline)
 		defer cancel()
 		ctx, patience = bounded, defaultSyncWait
 	}
@@ -60,7 +77,7 @@ func (s *Service) sendRawSync(ctx context.Context, args arguments) (any, error) 
 		return nil, err
 	}
 	// The transfer is on its way or done. Any other error than this one, with its hash, would pass for a refusal.
-	receipt, err := s.awaitReceipt(ctx, payment.Transfer.Hash, patience)
+	receipt, err := s.awaitReceipt(ctx, payment.Transfer.Hash, time.Until(deadline))
 	if receipt == nil || err != nil {
 		message := fmt.Sprintf("The transaction was added to the transaction pool but wasn't processed in %v", patience)
 		return nil, &Error{Code: codeSyncTimeout, Message: message, Data: payment.Transfer.Hash}

@@ -101,7 +101,7 @@ func (c *call) serveEthereum(m method) (any, *eth.Error) {
 	if eth.Methods[c.Method].Patient {
 		patience = eth.LongHalt
 	}
-	ctx, cancel := context.WithTimeout(c.present, patience)
+	ctx, cancel := context.WithTimeout(eth.Arrived(c.present), patience)
 	defer cancel()
 	e := c.server.ethereum
 	if !c.awaitRate(ctx, c.cost(m.costAt(c.caller.source.limits.rate))) {

@@ -100,3 +100,19 @@ func TestAStoppingNodeAnswersASendThatItHasPassedOn(t *testing.T) {
 		f.wantResults(ethereumCall(0, "eth_sendRawTransaction", f.Transfer(0, 0, 1, 1).Transfer.Raw))
 	})
 }
+
+func TestASynchronousSendCountsItsWaitForANodeThatCatchesUp(t *testing.T) {
+	for _, timeout := range []any{nil, 8000} {
+		memnet.Run(t, fmt.Sprint(timeout), func(t *testing.T) {
+			f := start(t, rpc.Limits{})
+			f.node.Finalize(f.Fund(0, 10))
+			f.node.SetHealth(false, true)
+			time.AfterFunc(6*time.Second, func() { f.node.SetHealth(true, false) })
+			transfer, began := f.Transfer(0, 0, 1, 1).Transfer, time.Now()
+			_, answer := f.http("POST", "/", ethereumCall(0, "eth_sendRawTransactionSync", transfer.Raw, timeout))
+			if took := time.Since(began); took >= 10*time.Second || !strings.Contains(answer, `"data":"`+transfer.Hash.String()) {
+				t.Errorf("got %s after %v", answer, took)
+			}
+		})
+	}
+}
