@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -165,9 +166,18 @@ func (c *capturer) verify(ctx context.Context, said *chain.Hold) (chain.Hold, er
 	if err := c.checkStepsLocked(ctx, said); err != nil {
 		return chain.Hold{}, err
 	}
-	if len(said.Captures) >= c.leastSteps && !c.refusesInDoubt(said) && c.matchesReceipts(ctx, said) {
+	provable := len(said.Captures) >= c.leastSteps && !c.refusesInDoubt(said)
+	if provable && c.matchesReceipts(ctx, said, briefly) {
 		return *said, nil
 	}
+	hold, err := c.confirmedOnceFinal(ctx)
+	if err != nil && !errors.Is(err, ErrHoldClosed) && provable && c.matchesReceipts(ctx, said, proofPatience) { // They may only have been slow.
+		return *said, nil
+	}
+	return hold, err
+}
+
+func (c *capturer) confirmedOnceFinal(ctx context.Context) (chain.Hold, error) {
 	if hold, err := c.confirmedHold(ctx); !errors.Is(err, ErrHoldClosed) {
 		return hold, err
 	}
@@ -189,7 +199,7 @@ func (c *capturer) refusesInDoubt(hold *chain.Hold) bool {
 
 // matchesReceipts reports whether a hold is just as its proven receipt and those of its steps made it.
 // If the node has hidden steps or misstated the unit, the ledger declines what they rule out.
-func (c *capturer) matchesReceipts(ctx context.Context, hold *chain.Hold) bool {
+func (c *capturer) matchesReceipts(ctx context.Context, hold *chain.Hold, patience time.Duration) bool {
 	left, listed := hold.Amount, map[chain.ID]bool{}
 	for i, step := range hold.Captures {
 		if i >= chain.MaxOpenCaptures || listed[step.ID] || step.Amount > left {
@@ -200,7 +210,7 @@ func (c *capturer) matchesReceipts(ctx context.Context, hold *chain.Hold) bool {
 	if left != hold.Held {
 		return false
 	}
-	ctx, cancel := context.WithTimeout(ctx, briefly)
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	proofs, ctx := errgroup.WithContext(ctx)
 	prove := func(id chain.ID, level chain.Level, matches func(*Receipt) bool) {

@@ -61,6 +61,8 @@ const OWN_PARTS_SINCE = 4;
 const RETRY_MS = 100;
 /** After so long without a hold's receipt, its record is checked instead. */
 const RECEIPT_PATIENCE_MS = 1500;
+/** Takes its place once nothing else can confirm the hold. */
+const SLOW_RECEIPT_PATIENCE_MS = 20_000;
 
 const textOf = ({ payee, amount }: Part) => `${payee}=${amount}`;
 
@@ -141,11 +143,24 @@ export class Capturer {
       const locked = await this.client.hold(this.step.hold, this.#at("locked"));
       if (locked?.held !== said.held) return undefined;
     }
-    if (said.captures.length >= this.#leastSteps && !this.#refusesInDoubt(said) && (await this.#matchesReceipts(said)))
-      return this.#take(said);
-    const confirmed = () => this.client.confirmedHold(this.step.hold);
-    const hold = (await confirmed()) ?? (await this.#placedHold("final").then(confirmed)); // It may have been too new.
+    const provable = said.captures.length >= this.#leastSteps && !this.#refusesInDoubt(said);
+    if (provable && (await this.#matchesReceipts(said, RECEIPT_PATIENCE_MS))) return this.#take(said);
+    const confirmed = () => this.#confirmedHold();
+    const hold = await confirmed()
+      .then((found) => found ?? this.#placedHold("final").then(confirmed)) // It may have been too new.
+      .catch(async (failure) => {
+        if (provable && (await this.#matchesReceipts(said, SLOW_RECEIPT_PATIENCE_MS))) return said;
+        throw failure;
+      });
     return hold ? this.#take(hold) : this.#recall();
+  }
+
+  async #confirmedHold(): Promise<Hold | undefined> {
+    const hold = await this.client.confirmedHold(this.step.hold);
+    if (!hold) return undefined;
+    this.#checkPayee(hold);
+    if (hold.unseconded && !captureNamed(hold, this.step.reference)) await this.#second(hold);
+    return hold;
   }
 
   /** Believes a node that the hold is closed only if the index or another node says so too. */
@@ -156,7 +171,7 @@ export class Capturer {
       return await this.#recall(asking);
     } catch (verdict) {
       const unseconded = !known || (verdict instanceof HoldClosedError && (verdict.status?.state ?? "open") === "open");
-      const hold = unseconded && (await this.client.confirmedHold(this.step.hold));
+      const hold = unseconded && (await this.#confirmedHold());
       if (!hold) throw verdict;
       return this.#take(hold);
     }
@@ -179,14 +194,12 @@ export class Capturer {
    * Whether a hold is just as its proven receipt and those of its steps made it.
    * If the node has hidden steps or misstated the unit, the ledger declines what they rule out.
    */
-  async #matchesReceipts(hold: Hold): Promise<boolean> {
+  async #matchesReceipts(hold: Hold, patienceMs: number): Promise<boolean> {
     const steps = hold.captures;
     if (steps.length > MAX_OPEN_CAPTURES || new Set(steps.map(({ id }) => id)).size < steps.length) return false;
     if (BigInt(hold.amount) - sumOf(steps) !== BigInt(hold.held)) return false;
     const prove = (id: Hex, level: Level) =>
-      withTimeout(RECEIPT_PATIENCE_MS, this.signal, (signal) => this.client.wait(id, { level, signal })).catch(
-        () => undefined,
-      );
+      withTimeout(patienceMs, this.signal, (signal) => this.client.wait(id, { level, signal })).catch(() => undefined);
     const placed = await prove(this.step.hold, "provisional");
     let matches =
       placed?.details?.kind === "hold" &&
@@ -204,11 +217,10 @@ export class Capturer {
     return matches;
   }
 
-  async #take(hold: SaidHold): Promise<IndexedPayment | undefined> {
+  async #take(hold: Hold): Promise<IndexedPayment | undefined> {
     this.#checkPayee(hold);
     const earlier = captureNamed(hold, this.step.reference);
     if (earlier) return this.#repeat(earlier);
-    if (hold.unseconded) await this.#second(hold);
     const now = await this.client.time({ signal: this.signal });
     try {
       return await this.client.pay(this.key, this.#terms(hold, now), this.#at(this.level));

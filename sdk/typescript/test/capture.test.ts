@@ -3,7 +3,9 @@ import { test } from "node:test";
 import { type Capture, Capturer, captureStep } from "../src/capture.js";
 import * as sdk from "../src/index.js";
 import { withSale } from "../src/sale.js";
+import { sleep } from "../src/wait.js";
 import { network, payer, purchase } from "./vectors.js";
+import { Virtual } from "./virtual.js";
 
 const [shop, id] = [sdk.Key.generate(), sdk.purchaseId(purchase(0))];
 const untouched = {
@@ -149,4 +151,16 @@ test("a client's only node cannot misstate a hold", async () => {
   }
   assert.equal((await capture(said({}), { all: true }, "final", index)).amount, "100");
   assert.equal((await capture(said({ parts }), { amount: 100n })).amount, "1");
+});
+
+test("a slow receipt proves a hold that no second node can confirm", async (t) => {
+  const clock = new Virtual(t);
+  const wait = (_: unknown, { signal }: sdk.Options) => sleep(1600, signal).then(() => placed);
+  for (const confirmedHold of [
+    async () => ({ ...untouched, unseconded: true }),
+    () => Promise.reject(new Error("it takes two nodes")),
+  ]) {
+    const { amount } = await clock.until(capture({ hold: async () => untouched, wait, confirmedHold }, { all: true }));
+    assert.equal(amount, "100");
+  }
 });
