@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -387,4 +388,44 @@ func TestOneNodeCannotHidePaidRowsFromADryRun(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestASlowReceiptProvesAHoldThatNoSecondNodeCanConfirm(t *testing.T) {
+	for _, nodes := range []int{1, 2} {
+		memnet.Run(t, fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
+			f := startWithholding(t)
+			f.Client = f.anotherClient()
+			hold := f.placeHold()
+			f.Nodes[1].Stop()
+			pause := sync.OnceFunc(func() { time.Sleep(1600 * time.Millisecond) })
+			slow := f.altering(api.MethodPayment, func(result any) any {
+				pause()
+				return result
+			})
+			f.connectTo([]string{slow, f.Nodes[1].URL}[:nodes]...)
+			receipt, err := f.Capture(client.ReadAs(f.ctx, f.AccountKeys[1]), f.AccountKeys[1], nil, client.Capture{Hold: hold, All: true}, chain.Final)
+			must(t, err)
+			equal(t, receipt.Amount, 100)
+		})
+	}
+}
+
+func TestOneNodeCannotGiveAnEarlierRowAFalseID(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f, payout := startForgetful(t, 1000, rpc.Limits{}), client.Payout{ID: "May", Rows: payroll().Rows[:1]}
+		pay := func() client.RowResult {
+			results, err := f.PayOut(f.ctx, f.AccountKeys[0], payout)
+			must(t, err)
+			return results[0]
+		}
+		first := pay()
+		equal(t, pay(), client.RowResult{State: client.RowAlreadyPaid, ID: first.ID})
+		f.lieAboutRecords(func(record map[string]any) []any {
+			if value := record["value"].(string); isRow(record) {
+				record["value"] = value[:len(value)-16] + strings.Repeat("1", 16)
+			}
+			return []any{record}
+		})
+		equal(t, pay(), client.RowResult{State: client.RowAlreadyPaid})
+	})
 }

@@ -46,6 +46,14 @@ func formsOf(name string) (forms []string) {
 			forms = append(forms, name+strings.Repeat(after, count), strings.Repeat(after, count)+name)
 		}
 	}
+	blanks := []string{"", " ", "\t", "  ", " \t", "\t ", "\t\t"}
+	for _, before := range blanks {
+		for _, after := range blanks {
+			for _, lineEnd := range []string{"", "\r", "\n", "\r\n"} {
+				forms = append(forms, before+name+after+lineEnd, "\ufeff"+before+name+after+lineEnd)
+			}
+		}
+	}
 	for count := 1; utf8.RuneCountInString(name)+count <= widestColumn; count++ {
 		forms = append(forms, name+strings.Repeat(" ", count), name+strings.Repeat("\x00", count), strings.Repeat(" ", count)+name)
 	}

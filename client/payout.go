@@ -44,7 +44,7 @@ type PayoutRow struct {
 // A RowResult says what became of a row.
 type RowResult struct {
 	State RowState `json:"state"`
-	// ID is that of the purchase that was paid, declined or left undecided.
+	// ID is that of the purchase that was paid, declined or left undecided. It is zero if another run paid the row, and that run's purchase could not be confirmed.
 	ID     chain.ID     `json:"id,omitzero"`
 	Reason chain.Reason `json:"reason,omitzero"`
 }

@@ -45,6 +45,7 @@ func (r *payoutRun) prove(ctx context.Context) error {
 	// All paid rows belong to the state's list. If that is this run's, and its other rows are declined, their number tells which they are.
 	inDoubt := func(result RowResult) bool { return !result.State.IsPaid() && result.State != RowDeclined }
 	if err == nil && proven && state.List == r.planned.List && !slices.ContainsFunc(r.results, inDoubt) {
+		r.proveIDs(ctx)
 		return nil
 	}
 	if err = cmp.Or(err, r.proveEach(ctx)); err == nil {
@@ -54,6 +55,17 @@ func (r *payoutRun) prove(ctx context.Context) error {
 		r.results[i].State = RowUndecided
 	}
 	return fmt.Errorf("proving it: %w", err)
+}
+
+// proveIDs follows the proof of all rows at once, which does not say by which purchases other runs paid. It drops the ids that it cannot confirm.
+func (r *payoutRun) proveIDs(ctx context.Context) {
+	for _, i := range r.unproven() {
+		r.proven[i] = r.results[i].State == RowPaid
+	}
+	_ = r.proveEach(ctx) // The rows are paid all the same.
+	for _, i := range r.unproven() {
+		r.results[i].ID = chain.ID{}
+	}
 }
 
 func (r *payoutRun) finalState(ctx context.Context) (_ chain.PayoutState, proven bool, _ error) {

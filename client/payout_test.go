@@ -330,7 +330,7 @@ func TestAPayoutThatBeganUnderADoubtfulIDIsFinishedOnlyUnderThat(t *testing.T) {
 }
 
 func TestAPayoutThatBeganUnderAPaddedIDIsNotPaidAgain(t *testing.T) {
-	for _, form := range []string{"%s\t\t", "%s \r\n", "    %s", "%s\x00\x00\x00"} {
+	for _, form := range []string{"%s\t\t", "%s \r\n", "    %s", "%s\x00\x00\x00", "\t %s \t", "\ufeff  %s  \r\n"} {
 		memnet.Run(t, form, func(t *testing.T) {
 			f, payout := startForgetful(t, 1000, rpc.Limits{}), payroll()
 			f.beginAs(fmt.Sprintf(form, payout.ID))
@@ -342,7 +342,7 @@ func TestAPayoutThatBeganUnderAPaddedIDIsNotPaidAgain(t *testing.T) {
 func TestKnownIssueAPayoutIDInARareFormIsNotFound(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		f, payout := startForgetful(t, 1000, rpc.Limits{}), payroll()
-		f.beginAs("\t " + payout.ID + " \t")
+		f.beginAs("   " + payout.ID + "   ")
 		_, err := f.payOut(payout)
 		knownissue.Expect(t, "the first row is paid again", err == nil && f.has(chain.Address{1}) == 41)
 	})

@@ -31,6 +31,9 @@ export function otherForms(name: string): string[] {
     for (let count = 3; count <= LONGEST_RUN; count++)
       forms.add(name + after.repeat(count)).add(after.repeat(count) + name);
   }
+  const blanks = ["", " ", "\t", "  ", " \t", "\t ", "\t\t"];
+  for (const line of blanks.flatMap((before) => blanks.map((after) => before + name + after)))
+    for (const lineEnd of ["", "\r", "\n", "\r\n"]) forms.add(line + lineEnd).add("\ufeff" + line + lineEnd);
   const widest = WIDEST_COLUMN + name.length - [...name].length; // Some characters have a length of two.
   for (let width = name.length + 1; width <= widest; width++)
     forms.add(name.padEnd(width)).add(name.padEnd(width, "\0")).add(name.padStart(width));

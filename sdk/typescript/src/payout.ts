@@ -52,7 +52,7 @@ export interface PayoutOptions extends Options {
 /** What became of a row. Another run tries again whatever is neither paid, nor already paid by another run. */
 export interface RowResult {
   state: "unpaid" | "paid" | "already_paid" | "declined" | "undecided";
-  /** That of the purchase that was paid, declined or left undecided. */
+  /** That of the purchase that was paid, declined or left undecided. Another run's is left out if it could not be confirmed. */
   id?: Hex;
   reason?: Reason;
 }
@@ -457,13 +457,20 @@ export class PayoutRun {
     const settled = this.rows.every((row) => isPaid(row) || row.result.state === "declined");
     const checked = this.#checkState(paid);
     try {
-      if ((await checked.catch(() => undefined)) === ownList && settled) return;
+      if ((await checked.catch(() => undefined)) === ownList && settled) return await this.#proveIds();
       await this.#proveEach();
       await checked;
     } catch (failure) {
       for (const row of this.#unproven()) row.result = { ...row.result, state: "undecided" };
       throw failure;
     }
+  }
+
+  /** Follows the proof of all rows at once, which does not say by which purchases other runs paid. It drops the ids that it cannot confirm. */
+  async #proveIds(): Promise<void> {
+    for (const row of this.#unproven()) row.proven = row.result.state === "paid";
+    await this.#proveEach().catch(() => {}); // The rows are paid all the same.
+    for (const row of this.#unproven()) row.result = { state: "already_paid" };
   }
 
   /** Compares the payout's final record with the paid rows. It returns that record's list, if it is proven. */

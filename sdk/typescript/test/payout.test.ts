@@ -4,7 +4,7 @@ import { join, toHex, u32, u64 } from "../src/bytes.js";
 import { agreedRecords } from "../src/confirmed.js";
 import * as sdk from "../src/index.js";
 import { otherForms } from "../src/name.js";
-import { PayoutRun } from "../src/payout.js";
+import { PayoutRun, listOf } from "../src/payout.js";
 import { Seen } from "../src/seen.js";
 import { network, payer as key } from "./vectors.js";
 import { Virtual } from "./virtual.js";
@@ -56,7 +56,17 @@ test("a payout does not believe a node that gives no proof at all", async () => 
 test("a column's width counts characters", () => assert.ok(otherForms("𠮷ö").includes("𠮷ö" + " ".repeat(62))));
 
 test("a payout that began under another form of its id is not paid again", async () => {
-  for (const id of ["märz\r", "ma\u0308rz", "\ufeffma\u0308rz\r\n", " märz ", "märz        ", "märz\t\t", "    märz"]) {
+  for (const id of [
+    "märz\r",
+    "ma\u0308rz",
+    "\ufeffma\u0308rz\r\n",
+    " märz ",
+    "märz        ",
+    "märz\t\t",
+    "    märz",
+    "\t märz \t",
+    "\ufeff  märz  \r\n",
+  ]) {
     const { stateKey } = new PayoutRun({} as any, {} as any, key, { id, rows: [{ payee, amount: 5n }] }, {});
     const records = async (keys: string[]) => (keys.includes(stateKey) ? { records: [{ key: stateKey }] } : unbegun);
     await assert.rejects(payOut({ records }, { dryRun: true }, 1, "märz"), /has been used as/);
@@ -188,4 +198,12 @@ test("a row's receipt without a seq does not spoil later reads", () => {
   const seen = new Seen(network);
   for (const seq of [undefined, "x", 5]) seen.noteReceipt({ level: "locked", seq } as any);
   assert.equal(seen.latest("locked"), 5);
+});
+
+test("one node cannot give an earlier row a false id", async () => {
+  const { rows } = new PayoutRun({} as any, {} as any, key, { id: "May", rows: [{ payee, amount: 5n }] }, {});
+  const value = toHex(join(u32(2e9), u32(1), u64(5), await listOf(key, rows)));
+  const unchanged = { ...begun, provenRecord: async () => ({ records: [{ value }] }) };
+  assert.match((await payOut(unchanged))[0]!.id!, /^0x/);
+  assert.deepEqual(await payOut({ ...unchanged, prove: refuse("expired") }), [{ state: "already_paid" }]);
 });
