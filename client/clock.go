@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/retry"
+	"kestrel/internal/wait"
 )
 
 // ErrNoTime means that no current node has told the client the chain's time yet, so it cannot set an expiry.
@@ -27,8 +29,8 @@ func (c *Client) Time(ctx context.Context) (time.Time, error) { return c.time.no
 
 // A timekeeper asks the nodes for the time whenever their clock needs it.
 type timekeeper struct {
-	nodes  *pool
-	asking singleFlight
+	nodes           *pool
+	asking, proving singleFlight
 }
 
 func (t *timekeeper) now(ctx context.Context) (time.Time, error) {
@@ -114,6 +116,46 @@ func (p *pool) takeTime(ctx context.Context, l *link, status *api.Status, asked 
 	return nil
 }
 
+// beginProof lets the question of awaitProof go out beside another.
+func (t *timekeeper) beginProof() *flight { return t.proving.join(t.nodes.open, t.nodes.proveClock) }
+
+// awaitProof returns once a final block is near the clock's time. The device's clock is no witness, since it may be fast.
+func (t *timekeeper) awaitProof(ctx context.Context) error {
+	for {
+		failure := t.beginProof().wait(ctx)
+		if _, err := t.now(ctx); err != nil || t.nodes.clock.lead() <= clockTolerance { // The device may have slept.
+			return err
+		}
+		if t.nodes.isClosed() || !wait.For(ctx, chain.SlotDuration) {
+			return fmt.Errorf("proving the chain's time: %w", errors.Join(cmp.Or(ctx.Err(), ErrClosed), failure))
+		}
+	}
+}
+
+// usualLead is how long ago the latest final block's slot began, at most, in a healthy chain.
+const usualLead = time.Second
+
+// proveClock has a node show a final block that is near the clock's time, unless one has been very near.
+func (p *pool) proveClock(ctx context.Context) error {
+	if p.clock.lead() <= usualLead {
+		return nil
+	}
+	return p.read(ctx, func(l *link) error {
+		var latest api.Block
+		if err := p.call(ctx, l, 0, api.MethodBlock, api.BlockParams{}, &latest); err != nil {
+			return err
+		} else if latest.AsOf.Stale {
+			return ErrStale
+		}
+		now, _ := p.clock.now()
+		if err := p.known.checkTimeIsUp(chain.ExpiryAt(now.Add(-clockTolerance)), latest.Anchor); err != nil {
+			return err
+		}
+		p.clock.prove(latest.Anchor.Headers[0].Slot.Start())
+		return nil
+	})
+}
+
 // An instant is a reading of both of the device's clocks.
 type instant struct {
 	wall      time.Time
@@ -172,14 +214,11 @@ func (c *chainClock) now() (now time.Time, known bool) {
 	return c.told.Add(c.read().monotonic - c.asked.monotonic), !c.told.IsZero()
 }
 
-// earliest is like now, but leaves out any lead that rests on a node's word alone.
-func (c *chainClock) earliest() time.Time {
+// lead returns how far the clock is ahead of what a final block has proven.
+func (c *chainClock) lead() time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	now := c.read()
-	told := c.told.Add(now.monotonic - c.asked.monotonic)
-	lead := min(told.Sub(now.wall), told.Sub(c.proven.Add(now.monotonic-c.provenAt)), clockTolerance)
-	return told.Add(-max(lead, 0))
+	return max(c.told.Add(c.provenAt-c.asked.monotonic).Sub(c.proven), 0)
 }
 
 // fresh reports whether both of the device's clocks say that a node was asked only just now.

@@ -101,13 +101,14 @@ func (r *requestPayment) run(ctx context.Context) (Receipt, error) {
 		if _, err := r.nextAttempt(ctx, 0); err != nil {
 			return Receipt{}, err
 		}
+		r.time.beginProof()
 		if receipt, err := r.verdict(ctx, r.openAt(0)); !errors.Is(err, errStillOpen) {
 			return receipt, err
 		}
 	}
 	receipt, err := r.pay(ctx, 0)
-	if no, ok := errors.AsType[openNo](err); ok && errors.Is(no.error, ErrExpired) && r.request.IsLasting() && r.signingTook > linkAttemptLifetime-time.Second {
-		r.moreTime = min(r.signingTook+chain.DefaultLifetime, longestPrompt) - linkAttemptLifetime
+	if no, ok := errors.AsType[openNo](err); ok && errors.Is(no.error, ErrExpired) && r.request.IsLasting() && r.signingTook > linkPrompt-time.Second {
+		r.moreTime = min(r.signingTook+chain.DefaultLifetime, longestPrompt) - linkPrompt
 		receipt, err = r.pay(ctx, 0)
 	}
 	if no, ok := errors.AsType[openNo](err); ok {
@@ -124,6 +125,8 @@ const (
 	// and lets a call outwait all earlier attempts within the usual timeout of 30 s.
 	linkAttemptLifetime = 20 * time.Second
 	longestPrompt       = 55 * time.Second
+	// linkPrompt is a little less, because a proven time is always old, and the attempt would have to wait for that.
+	linkPrompt = linkAttemptLifetime - chain.SlotDuration
 	// clockError is how far two clients' ideas of the chain's time may differ.
 	clockError = time.Second
 	// linkLeeway spares a first attempt a wait. Its expiry is rounded up to a second, as is the one that a later call outwaits.
@@ -170,7 +173,7 @@ func (r *requestPayment) outwait(ctx context.Context, expiry chain.Expiry) (Rece
 func (r *requestPayment) nextAttempt(ctx context.Context, retry uint32) (Purchase, error) {
 	lifetime := lifetimeFor(r.key)
 	if r.request.IsLasting() {
-		lifetime = min(lifetime, linkAttemptLifetime) + r.moreTime
+		lifetime = min(lifetime, linkPrompt) + r.moreTime
 	}
 	return r.attempt(ctx, r.request, chain.Attempt{Payer: r.key.Account(), Extra: r.Extra, Retry: retry}, lifetime)
 }
@@ -202,6 +205,11 @@ func (r *requestPayment) lookUp(ctx context.Context, id chain.ID, retries uint32
 
 // pay makes one attempt. It passes a no on only once the verdict on the request agrees.
 func (r *requestPayment) pay(ctx context.Context, retry uint32) (Receipt, error) {
+	if r.request.IsLasting() {
+		if err := r.time.awaitProof(ctx); err != nil {
+			return Receipt{}, &UndecidedError{Cause: err}
+		}
+	}
 	purchase, err := r.nextAttempt(ctx, retry)
 	if err != nil {
 		return Receipt{}, err
@@ -256,7 +264,8 @@ func (r *requestPayment) pay(ctx context.Context, retry uint32) (Receipt, error)
 
 // tooEarlyBy returns how long a link's attempt must be held back so that any later call outwaits it, even if a node has told too late a time.
 func (r *requestPayment) tooEarlyBy(expiry chain.Expiry) time.Duration {
-	early := expiry.Time().Sub(r.nodes.clock.earliest()) - linkAttemptLifetime
+	now, _ := r.nodes.clock.now()
+	early := expiry.Time().Sub(now) + r.nodes.clock.lead() - linkAttemptLifetime
 	if r.moreTime == 0 {
 		early -= linkLeeway
 	}

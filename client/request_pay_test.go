@@ -343,33 +343,56 @@ func TestANodesEarlyTimeDoesNotShortenALinksDecline(t *testing.T) {
 }
 
 // leftByALateTime pays a link through a node whose time is 9 s late. It returns how long the attempt could still have been kept.
-func (f *fixture) leftByALateTime() time.Duration {
-	link := f.sell(client.Sale{Amount: 10, Lifetime: day})
-	f.connectTo(f.altering(api.MethodStatus, func(result any) any {
+func (f *fixture) leftByALateTime(fast time.Duration) time.Duration {
+	link, began := f.sell(client.Sale{Amount: 10, Lifetime: day}), time.Now()
+	liar := f.altering(api.MethodStatus, func(result any) any {
 		result.(map[string]any)["slot"] = chain.SlotAt(time.Now().Add(f.Ahead + 9*time.Second))
 		return result
-	}))
-	paid, err := f.PayRequest(f.ctx, promptCounter{f.AccountKeys[0], new(sync.Map)}, link, client.PayOptions{})
+	})
+	wallet, err := client.ConnectWithClocks(f.ctx, client.Config{DialContext: f.DialContext, URLs: []string{liar}}, func() (time.Time, time.Duration) {
+		return time.Now().Add(fast), time.Since(began)
+	})
+	must(f.t, err)
+	defer wallet.Close()
+	paid, err := wallet.PayRequest(f.ctx, promptCounter{f.AccountKeys[0], new(sync.Map)}, link, client.PayOptions{})
 	must(f.t, err)
 	return paid.Expiry.Time().Sub(time.Now().Add(f.Ahead))
 }
 
 func TestANodesLateTimeDoesNotStretchALinksAttempt(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
-		if left := startForgetful(t, 1000, rpc.Limits{}).leftByALateTime(); left > 22*time.Second {
+		if left := startForgetful(t, 1000, rpc.Limits{}).leftByALateTime(0); left > 22*time.Second {
 			t.Errorf("the attempt was sent with %v left", left)
 		}
 	})
 }
 
-func TestKnownIssueAFastClockAndALyingNodeStretchALinksAttempt(t *testing.T) {
-	var left time.Duration
+func TestAFastClockDoesNotVouchForANodesLateTime(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		if left := startForgetful(t, 1000, rpc.Limits{}).leftByALateTime(9 * time.Second); left > 22*time.Second {
+			t.Errorf("the attempt was sent with %v left", left)
+		}
+	})
+}
+
+func TestALinkWaitsUntilTheTimeIsProven(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		f := startForgetful(t, 1000, rpc.Limits{})
-		f.skip(-9 * time.Second)
-		left = f.leftByALateTime()
+		link, began := f.sell(client.Sale{Amount: 10, Lifetime: day}), time.Now()
+		f.connectTo(f.altering(api.MethodBlock, func(result any) any {
+			if time.Since(began) < 20*time.Second {
+				delete(result.(map[string]any), "anchor")
+			}
+			return result
+		}))
+		brief, cancel := context.WithTimeout(f.ctx, 5*time.Second)
+		defer cancel()
+		_, err := f.PayRequest(brief, f.AccountKeys[0], link, client.PayOptions{OnAttempt: func(client.Purchase) { t.Error("it makes an attempt") }})
+		_, undecided := errors.AsType[*client.UndecidedError](err)
+		equal(t, undecided, true)
+		_, err = f.PayRequest(f.ctx, f.AccountKeys[0], link, client.PayOptions{})
+		must(t, err)
 	})
-	knownissue.Expect(t, "the attempt outlives a later call's wait", left > 24*time.Second)
 }
 
 func TestKnownIssueALinksDeclineTakesOverTwentySeconds(t *testing.T) {

@@ -391,7 +391,7 @@ export class Client {
       pursue: (purchase) => this.#paying(key, purchase, options.signal),
       ask: (question) => this.#awaitRequest(question, options.signal),
       now: () => this.#timekeeper.now(),
-      earliest: () => this.#nodes.clock.earliest(),
+      timekeeper: this.#timekeeper,
       seqPast: (expiry, sealed) => {
         const tour = new Tour(this.#nodes, options.signal);
         return tour.read((link) => seqPast(tour, link, 2 * expiry - 1, sealed));

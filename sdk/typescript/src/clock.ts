@@ -37,11 +37,11 @@ export class ChainClock {
 
   /** Whether a time is not much later than the device's, or than what follows from a proven one. */
   expects(told: number): boolean {
-    return told - this.#known() < TIME_TOLERANCE_MS;
+    return told - Math.max(Date.now(), this.#provenNow()) < TIME_TOLERANCE_MS;
   }
 
-  #known(): number {
-    return Math.max(Date.now(), this.#proven ? this.#proven.reached + elapsedMs(this.#proven.at) : 0);
+  #provenNow(): number {
+    return this.#proven ? this.#proven.reached + elapsedMs(this.#proven.at) : 0;
   }
 
   prove(reached: number): void {
@@ -53,10 +53,9 @@ export class ChainClock {
     return this.#last && this.#last.told + elapsedMs(this.#last.asked);
   }
 
-  /** Is like `now`, but leaves out any lead that rests on a node's word alone. */
-  earliest(): number {
-    const told = this.now() ?? Date.now();
-    return Math.min(told, Math.max(this.#known(), told - TIME_TOLERANCE_MS));
+  /** How far `now` is ahead of what a final block has proven. */
+  leadMs(): number {
+    return Math.max((this.now() ?? Infinity) - this.#provenNow(), 0);
   }
 
   /** Whether a node was asked within so long, and the wall clock has not jumped since. */

@@ -47,6 +47,7 @@ import { isGuarded } from "./request-new.js";
 import { type Attempt, isPlain, isReusable, purchaseOf, requestId } from "./request.js";
 import { type Signer, accountOf } from "./signer.js";
 import { type RequestQuestion, StillOpen } from "./till.js";
+import type { Timekeeper } from "./timekeeper.js";
 import { sleep } from "./wait.js";
 
 export interface PayOptions extends LevelOptions {
@@ -67,6 +68,8 @@ const CLOCK_TOLERANCE_MS = 10_000;
  * and lets a call outwait all earlier attempts within the usual timeout of 30 s.
  */
 const LINK_ATTEMPT_LIFETIME_MS = 20_000;
+/** This is a little less, because a proven time is always old, and the attempt would have to wait for that. */
+const LINK_PROMPT_MS = LINK_ATTEMPT_LIFETIME_MS - SLOT_MS;
 const LONGEST_PROMPT_MS = 55_000;
 /** How far two clients' ideas of the chain's time may differ. */
 const CLOCK_ERROR_MS = 1000;
@@ -148,10 +151,10 @@ export interface RequestCalls {
   pursue(purchase: Purchase): Pursuit;
   ask(question: RequestQuestion): Promise<RequestReceipt>;
   now(): number;
-  earliest(): number;
+  timekeeper: Pick<Timekeeper, "beginProof" | "awaitProof">;
   /** Returns the seq of a final block that is past an expiry. */
   seqPast(expiry: number, sealed: boolean): Promise<number>;
-  nodes: Pick<Nodes, "advisor" | "ahead" | "patienceMs" | "checkProtocol">;
+  nodes: Pick<Nodes, "advisor" | "ahead" | "clock" | "patienceMs" | "checkProtocol">;
 }
 
 /** One call of `payRequest`. */
@@ -184,22 +187,26 @@ export class RequestPayment {
   /** Makes one attempt. It passes a no on only once the verdict on the request agrees. `skipped` is the seq of an earlier call's decline. */
   async #pay(retry: number, callBegan?: number, skipped?: number): Promise<RequestReceipt> {
     const { client, calls, request } = this;
-    const lifetimeMs =
-      Math.min(lifetimeFor(this.key), request.since ? LINK_ATTEMPT_LIFETIME_MS : Infinity) + this.#moreMs;
+    const lifetimeMs = Math.min(lifetimeFor(this.key), request.since ? LINK_PROMPT_MS : Infinity) + this.#moreMs;
     const attemptAt = (now: number) =>
       nextAttempt(request, this.#payer, now, { extra: this.#extra, retry }, lifetimeMs);
     const now = await client.time({ signal: this.options.signal });
     const began = callBegan ?? now;
     let purchase = attemptAt(now);
     if (request.since) {
+      void calls.timekeeper.beginProof();
       const paid = await this.#verdictSoFar(purchase, 0); // Asking first spares the payer a signature and a decline.
       if (paid) return paid;
+      await calls.timekeeper.awaitProof(this.options.signal).catch((failure) => {
+        throw new UndecidedError(purchaseId(purchase), failure);
+      });
       purchase = attemptAt(calls.now());
     }
     const pursuit = calls.pursue(purchase);
     // Any later call must outwait a link's attempt, even if a node has told too late a time.
     const longestMs = LINK_ATTEMPT_LIFETIME_MS + (this.#moreMs ? 0 : LINK_LEEWAY_MS);
-    if (request.since) pursuit.notBefore = performance.now() + purchase.expiry * 1000 - calls.earliest() - longestMs;
+    const mostLeftMs = () => purchase.expiry * 1000 - calls.now() + calls.nodes.clock.leadMs();
+    if (request.since) pursuit.notBefore = performance.now() + mostLeftMs() - longestMs;
     const earlier = await this.#lookUp(pursuit, retry);
     if (earlier?.outcome === "declined" && earlier.reason !== "already_paid" && earlier.level !== "provisional")
       return this.#pay(retry + 1, began, earlier.seq);
@@ -225,8 +232,8 @@ export class RequestPayment {
       // Every call counts alike, and so takes up any attempt that another has left undecided.
       if (ofEarlierCall && isGuarded(client.network, request)) return this.#pay(retry + 1, began);
       if (no instanceof DeniedError) throw no;
-      if (!decline && request.since && !this.#moreMs && pursuit.signingMs > LINK_ATTEMPT_LIFETIME_MS - 1000) {
-        this.#moreMs = Math.min(pursuit.signingMs + PURCHASE_LIFETIME_MS, LONGEST_PROMPT_MS) - LINK_ATTEMPT_LIFETIME_MS;
+      if (!decline && request.since && !this.#moreMs && pursuit.signingMs > LINK_PROMPT_MS - 1000) {
+        this.#moreMs = Math.min(pursuit.signingMs + PURCHASE_LIFETIME_MS, LONGEST_PROMPT_MS) - LINK_PROMPT_MS;
         return this.#pay(0, began);
       }
       return this.#settle(purchase, no, began);

@@ -1,6 +1,11 @@
+import type { Block } from "./api.js";
+import { TIME_TOLERANCE_MS } from "./clock.js";
 import { LAST_LOOK_MS } from "./connection.js";
-import { ClosedError, NoTimeError } from "./errors.js";
+import { ClosedError, NoTimeError, ProofError, StaleError } from "./errors.js";
+import { verifyAnchor } from "./network.js";
 import type { Nodes } from "./nodes.js";
+import { SLOT_MS } from "./purchase.js";
+import { Tour } from "./tour.js";
 import { abortable, settlesWithin, sleep } from "./wait.js";
 
 /** How old a node's answer may be while the time is in use, and how old before an idle client asks again. */
@@ -9,11 +14,14 @@ const ROUTINE_MS = 10_000;
 /** How often the background looks at the device's clocks, and how long it waits after finding no current node. */
 const LOOK_MS = 250;
 const RETRY_MS = 1000;
+/** How long ago the latest final block's slot began, at most, in a healthy chain. */
+const USUAL_LEAD_MS = 1000;
 
 /** Keeps the nodes' ChainClock set. `Client.prepare` cannot wait for a node, so this also asks in the background. */
 export class Timekeeper {
   #asking: Promise<boolean> | undefined;
   #askedAt = 0;
+  #proving: Promise<void> | undefined;
   #timer: ReturnType<typeof setTimeout> | undefined;
 
   constructor(private readonly nodes: Nodes) {}
@@ -70,6 +78,36 @@ export class Timekeeper {
   now(): number {
     if (!this.nodes.closed && !this.nodes.clock.isFresh(FRESH_MS)) void this.#refresh();
     return this.#known();
+  }
+
+  /** Resolves once a final block is near the clock's time. The device's clock is no witness, since it may be fast. */
+  async awaitProof(signal: AbortSignal | undefined): Promise<void> {
+    for (; ; await this.time(signal)) {
+      await abortable(this.beginProof(), signal);
+      if (this.nodes.clock.leadMs() <= TIME_TOLERANCE_MS) return;
+      await sleep(SLOT_MS, signal);
+    }
+  }
+
+  /** Lets the question of `awaitProof` go out beside another. It never rejects. */
+  beginProof(): Promise<void> {
+    const end = () => (this.#proving = undefined);
+    return (this.#proving ??= this.#prove().then(end, end));
+  }
+
+  async #prove(): Promise<void> {
+    const { clock } = this.nodes;
+    if (clock.leadMs() <= USUAL_LEAD_MS) return;
+    const tour = new Tour(this.nodes, undefined);
+    await tour.read(async (link) => {
+      const { anchor, as_of } = await tour.call<Block>(link, "kestrel_block", {});
+      if (as_of.stale) throw new StaleError();
+      const { header, level } = verifyAnchor(link.network, anchor ?? { headers: [] });
+      const reached = header.slot * SLOT_MS;
+      if (level !== "final" || clock.now()! - reached > TIME_TOLERANCE_MS)
+        throw new ProofError("no final block is near the node's time");
+      clock.prove(reached);
+    });
   }
 
   #known(): number {

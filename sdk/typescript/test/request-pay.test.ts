@@ -156,4 +156,21 @@ test("a wallet is told of the request, and not of one attempt", { timeout: 180_0
     assert.equal((await client.payRequest(rich, request)).id, paid.id);
     assert.equal((await client.payRequest(rich, plain)).id, retried.id);
   });
+
+  await t.test("a fast clock does not vouch for a node's late time", async (t) => {
+    const link = client.newRequest({ payee, amount: 10n, lifetimeMs: 86_400_000 });
+    const [{ now }, { call }] = [Date, Connection.prototype];
+    t.mock.method(Date, "now", () => now() + 9000);
+    t.mock.method(Connection.prototype, "call", async function (this: Connection, ...asked: Parameters<typeof call>) {
+      const answer: any = await call.apply(this, asked);
+      return asked[0] === "kestrel_status" ? { ...answer, slot: answer.slot + 18 } : answer;
+    });
+    const sign = async (digest: Uint8Array) => rich.sign(digest);
+    const wallet = await sdk.Client.connect({ urls: devnet.validators });
+    t.after(() => wallet.close());
+    await sleep(2100); // It then asks for the time again.
+    const paid = await wallet.payRequest({ publicKey: rich.publicKey, sign }, link);
+    assert.ok(paid.expiry - link.since! > 25, "the wallet did not take the late time");
+    assert.ok(paid.expiry * 1000 - paid.time < 23_000);
+  });
 });
