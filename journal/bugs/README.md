@@ -694,6 +694,7 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [An ended node had no receipt for a kept act in its last, open block](kept-act-in-open-block-has-no-receipt.md)
 - [A successor called a kept change of operators lost](kept-act-is-called-lost.md)
 - [`key retire` destroyed a key that a handover still needed](key-is-retired-before-its-handover.md)
+- [`key list` hung in a halt](key-list-hangs-in-a-halt.md)
 - [A key that is lost during a restart ends the chain](key-lost-in-a-restart-ends-the-chain.md)
 - [A key outlived the stolen key that had added it](key-outlives-the-key-that-added-it.md)
 - [Chain time stepped back after a cold start](known-clock-steps-back-after-a-cold-start.md)
@@ -750,6 +751,7 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [A newcomer that had waited on a backup did not seal](newcomer-on-a-backup-stops-sealing.md)
 - [Newcomers that were started after the act counted as lost disks](newcomers-that-start-late-count-as-lost-disks.md)
 - [No alert said that an archive had given up signed payments](no-alert-for-lost-signed-payments.md)
+- [`key revoke` printed no list when it found no such key](no-such-key-printed-no-list.md)
 - [A revocation answered "no such key", yet removed a till and the guardian](no-such-key-removes-tills-and-guardian.md)
 - [A node with frozen streams said that it was ready](node-with-frozen-streams-is-ready.md)
 - [An old answer took a proven balance back](old-answer-takes-a-proven-balance-back.md)
@@ -773,6 +775,7 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [One node diverted a capture](one-node-diverts-a-capture.md)
 - [One dead node stopped captures in steps](one-node-down-stops-captures-in-steps.md)
 - [One node hid paid rows from a dry run](one-node-hides-paid-rows-from-a-dry-run.md)
+- [One node could invent the id of a payout's paid row](one-node-invents-a-rows-id.md)
 - [One node made a payout call paid rows declined](one-node-misstates-a-payouts-rows.md)
 - [Another payment passed for a capture](one-node-passes-another-payment-as-the-capture.md)
 - [One node had a capture refused that had been made](one-node-refuses-a-capture-that-was-made.md)
@@ -864,6 +867,7 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [A silent node stalled a corrected payout](silent-node-stalls-a-corrected-payout.md)
 - [An index with `--skip-past` said that earlier payments do not exist](skipped-past-gives-a-false-no.md)
 - [Two addresses could keep an index from answering anybody](slow-queries-silence-an-index.md)
+- [A slow receipt had a capture refused](slow-receipt-refuses-a-capture.md)
 - [A slow signer could not finish a payout](slow-signer-cannot-finish-a-payout.md)
 - [Each retry of a split's refund paid again](split-is-refunded-again-and-again.md)
 - [An index that could write only to its own folder gave no large totals](sqlite-sorts-need-a-temporary-folder.md)
@@ -882,6 +886,7 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [In a successor, a statement from a node lacked the ended chain](successors-statement-leaves-out-the-past.md)
 - [The switch to version 3 could page that sealing had paused](switch-pages-that-sealing-has-paused.md)
 - [At a read node, viem's synchronous send still timed out without a hash](sync-send-at-a-read-node-times-out.md)
+- [A synchronous send waited before its deadline began](sync-send-waits-before-its-deadline.md)
 - [A test stopped two validators whose reports its export needed](test-of-twins-stopped-two-reporters.md)
 - [The devnet's till used an order number twice](till-repeats-order-numbers.md)
 - [A token was held to its address's connections](token-is-held-to-its-addresses-connections.md)

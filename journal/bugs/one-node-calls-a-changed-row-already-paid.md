@@ -8,6 +8,6 @@
 
 **Fix.** The payout's record proves the rows only if it names this run's list. Otherwise each row is proven by its receipt before anything is signed, or by two nodes if that is pruned. A plan counts only such rows as found.
 
-**Cost.** A dry run, or a run with other rows or a P-256 key, fetches a proof for each row that was paid earlier. An unchanged list costs no more, and the ids of its earlier rows remain the node's word.
+**Cost.** A dry run, or a run with other rows or a P-256 key, fetches a proof for each row that was paid earlier. The ids of an unchanged list's rows were [confirmed later](one-node-invents-a-rows-id.md).
 
 **Test.** `TestOneNodeCannotCallAChangedRowPaid`, and its like in the SDK.

@@ -6,7 +6,7 @@
 
 **Cause.** The wait of 7 s began only after the forward had given up, which took over 3.
 
-**Fix.** Unless the caller names a timeout, one deadline of 7 s covers both the send and the wait. It does not cover a call's wait for its caller's rate, or for a node that is still catching up.
+**Fix.** Unless the caller names a timeout, one deadline of 7 s covers both the send and the wait. [A later fix](sync-send-waits-before-its-deadline.md) covers the waits before those.
 
 **Cost.** Error 4 comes up to 3 s sooner. A transfer that is still waiting for its payer's earlier ones then gets `nonce too high`.
 
