@@ -131,6 +131,7 @@ func (*actSubmitCommand) Help() string {
 
 func (s *actSubmitCommand) Run(ctx context.Context, out io.Writer) error {
 	outliveOutput()
+	out = bestEffort{out} // The exit code speaks of the act.
 	file, err := actfile.Load(s.File)
 	if err != nil {
 		return err

@@ -3,6 +3,7 @@ package cli
 import (
 	"bytes"
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"testing"
@@ -48,6 +49,9 @@ func TestSubmitTellsAnOldActThatExecutedFromOneThatDidNot(t *testing.T) {
 	}
 	both := forgetful.URL + "," + archive.URL
 	w.expectOf(submit("winner", both), 0, `had already taken effect.*reference "winner"`)
+	_, closed := io.Pipe()
+	succeed(t, closed.Close())
+	succeed(t, run(t.Context(), submit("winner", both), closed))
 	w.expectOf(submit("replaced", both), exitReplaced, "^$")
 	w.expectOf(submit("loser", both), exitExpired, "^$")
 	w.expectOf(submit("latest", forgetful.URL), 0, "had already taken effect")

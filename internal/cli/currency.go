@@ -49,6 +49,12 @@ func usualUnit(code string) chain.Amount {
 	return chain.Unit / 100
 }
 
+// newerUnits are those of the currencies that the package currency lacks.
+var newerUnits = map[string]chain.Amount{
+	"MRU": chain.Unit / 100, "SLE": chain.Unit / 100, "VED": chain.Unit / 100, "VES": chain.Unit / 100,
+	"XCG": chain.Unit / 100, "ZWG": chain.Unit / 100, "UYW": chain.Unit / 10_000,
+}
+
 // checkWholeUnits refuses a price that the chain would decline as odd_amount.
 func checkWholeUnits(ctx context.Context, c *client.Client, price chain.Amount, parts []chain.Part) error {
 	state, err := c.Governance(ctx)

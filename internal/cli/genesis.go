@@ -57,6 +57,9 @@ func (c *genesisCommand) Run(out io.Writer) error {
 	if terms.Unit = chain.Amount(c.Unit); c.Unit == 0 && terms.BeginsIn.Rules().Units {
 		terms.Unit = usualUnit(c.Currency)
 	}
+	if terms.BeginsIn > 3 { // An earlier genesis must keep its id.
+		terms.Unit = cmp.Or(terms.Unit, newerUnits[c.Currency])
+	}
 	if c.BeginBy.IsZero() && terms.BeginsIn.Rules().DatedGenesis {
 		c.BeginBy = time.Now().Add(genesis.BeginWithin).Truncate(24 * time.Hour)
 	}

@@ -175,3 +175,11 @@ func parse(parser *kong.Kong, args []string) (*kong.Context, error) {
 
 // outliveOutput is for a command whose exit code speaks of money. A closed pipe then fails its writes, and does not end it.
 func outliveOutput() { signal.Ignore(syscall.SIGPIPE) }
+
+// bestEffort ignores a writer's failures.
+type bestEffort struct{ io.Writer }
+
+func (w bestEffort) Write(text []byte) (int, error) {
+	_, _ = w.Writer.Write(text)
+	return len(text), nil
+}

@@ -607,6 +607,7 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [The README's wallet kept a declined link](a-wallet-kept-a-declined-link.md)
 - [A wallet went by the protocol that one node named](a-wallet-went-by-the-protocol-that-one-node-named.md)
 - [One account in many groups stopped the books of all](account-in-many-groups-stops-the-books.md)
+- [`act submit` exited with 1 after its act had taken effect](act-submit-fails-with-its-output.md)
 - [An act that took effect was called still valid](act-that-took-effect-is-called-still-valid.md)
 - [An act was called too late, and then took effect](act-too-late-then-takes-effect.md)
 - [A sealed history failed while sealing was paused](all-history-fails-while-sealing-is-paused.md)
@@ -743,6 +744,7 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [A mistyped bucket left the volumes in two places](mistyped-bucket-splits-the-volumes.md)
 - [A narrow path without UDP halted the chain](narrow-path-without-udp-halts.md)
 - [A nested genesis cost a node 350 MiB](nested-genesis-costs-350-mib.md)
+- [Seven currencies got no smallest unit](new-currencies-had-no-unit.md)
 - [A new data folder's own name was not synced](new-folders-name-is-not-synced.md)
 - [A new index refused for good to watch a request](new-index-refuses-to-watch-a-request.md)
 - [A new key was forbidden despite `not_before`](new-key-is-forbidden-despite-not-before.md)

@@ -383,7 +383,7 @@ export class ActSupersededError extends KestrelError {
   override name = "ActSupersededError";
 
   /**
-   * `by` is the other act's receipt. `alike` says that it took effect, and had the same reference or moved the same money.
+   * `by` is the other act's receipt. `alike` says that it took effect, and had the same reference, or like this had none and moved the same money.
    * One of the two may then have replaced the other, and a third would move the money twice.
    */
   constructor(
