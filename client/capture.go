@@ -65,7 +65,7 @@ var (
 // What it signs rests on the proven receipts of the hold and its steps, or on its proven record. Where neither is to be had, that takes the word of two nodes.
 // A client's only node must be seconded by the index, wherever a false record could change what is paid.
 //
-// Any other error is one of the two above, [ErrNotSealed], or one of [Client.Pay]'s.
+// Any other error is one of the two above, [ErrNotSealed], or one of [Client.Pay]'s. It is never [ErrExpired], since another call's attempt may be on its way.
 func (c *Client) Capture(ctx context.Context, key Signer, index *Index, capture Capture, level chain.Level) (Receipt, error) {
 	if err := capture.check(); err != nil {
 		return Receipt{}, fmt.Errorf("%w: %w", ErrCaptureRefused, err)
@@ -87,11 +87,14 @@ type capturer struct {
 	level chain.Level
 	// leastSteps is how many steps a node must show, to be past every record that led to a decline.
 	leastSteps int
+	// no is an attempt's decline or denial. It is the answer only if the hold then shows that no other call has made the capture.
+	no       error
+	expiries int
 }
 
 func (c *capturer) releases() bool { return !c.All && c.Amount == 0 }
 
-// errHoldChanged means that an attempt took nothing, because the hold was no longer as it had been read.
+// errHoldChanged means that an attempt took nothing, and the hold may no longer be as it was read.
 var errHoldChanged = errors.New("the hold has changed")
 
 func (c *capturer) run(ctx context.Context) (Receipt, error) {
@@ -307,6 +310,9 @@ func (c *capturer) placedHold(ctx context.Context, level chain.Level) (chain.Hol
 }
 
 func (c *capturer) pay(ctx context.Context, hold *chain.Hold) (Receipt, error) {
+	if c.no != nil {
+		return Receipt{}, c.no
+	}
 	now, err := c.client.Time(ctx)
 	if err != nil {
 		return Receipt{}, err
@@ -317,13 +323,29 @@ func (c *capturer) pay(ctx context.Context, hold *chain.Hold) (Receipt, error) {
 	}
 	paying := c.client.paying(c.key, Purchase{ChainID: c.client.Network().ID, Purchase: terms})
 	receipt, err := paying.reach(ctx, c.level)
-	if decline, ok := errors.AsType[*DeclinedError](err); ok && (decline.Receipt.Reason == chain.HoldClosed || decline.Receipt.Reason == chain.CaptureMismatch) {
+	decline, declined := errors.AsType[*DeclinedError](err)
+	if declined {
 		c.client.known.saw(chain.Final, decline.Receipt.Seq)
-		c.leastSteps = max(c.leastSteps, len(hold.Captures)+1)
-		return Receipt{}, errHoldChanged
 	}
-	return receipt, err
+	switch {
+	case declined && (decline.Receipt.Reason == chain.HoldClosed || decline.Receipt.Reason == chain.CaptureMismatch):
+		c.leastSteps = max(c.leastSteps, len(hold.Captures)+1)
+	case declined, isDenied(err):
+		c.no = err
+	case errors.Is(err, ErrExpired):
+		if c.expiries++; c.expiries == captureAttempts {
+			return Receipt{}, &UndecidedError{Cause: errOwnAttemptExpired}
+		}
+	default:
+		return receipt, err
+	}
+	return Receipt{}, errHoldChanged
 }
+
+// captureAttempts is how many of a call's attempts may expire before it gives up.
+const captureAttempts = 3
+
+var errOwnAttemptExpired = errors.New("this call's attempt has expired, but another call may have done the same")
 
 func (c *capturer) terms(hold *chain.Hold, expiry chain.Expiry) (chain.Purchase, error) {
 	plain := chain.Purchase{Payer: hold.Payee, Payee: hold.Payee, Amount: c.Amount, Reference: c.Reference, Expiry: expiry}

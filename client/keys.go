@@ -74,7 +74,7 @@ func readKeys(ring chain.Keyring, found api.Records, now chain.Expiry) (Keys, er
 }
 
 // AuthorizeKey lets the key with an address sign for the manager's account, or replaces what it may do. Use the key with [OnBehalfOf].
-// The account must have received money before. The errors are [Client.Pay]'s, here and for the other changes of keys.
+// The account must have received money before. The errors are [Client.Pay]'s, here and for the other changes of keys, but an expiry is an [UndecidedError].
 // A change that another overtakes fails with [chain.KeysChanged], if it might undo that one.
 func (c *Client) AuthorizeKey(ctx context.Context, manager Signer, key chain.Address, grant chain.Grant, level chain.Level) (Receipt, error) {
 	defer c.authorizations.take(ctx, manager.Account())()
@@ -201,6 +201,8 @@ func (c *Client) changeKeys(ctx context.Context, signer Signer, account chain.Ad
 		receipt, err := c.Pay(ctx, signer, purchase, level)
 		if decline, ok := errors.AsType[*DeclinedError](err); ok && decline.Receipt.Reason == chain.InsufficientFunds {
 			return receipt, fmt.Errorf("%w: %v has never received money, so pay it any amount first", err, account)
+		} else if errors.Is(err, ErrExpired) {
+			return Receipt{}, &UndecidedError{Cause: errOwnAttemptExpired}
 		} else if !errors.Is(err, chain.KeysChanged) {
 			return receipt, err
 		}

@@ -83,8 +83,6 @@ func explainKeyChange(err error) error {
 		return exitError{fmt.Errorf("%w\nThe change may have been made: 'kestrel key list' shows it, and it is safe to repeat", err), exitUndecided}
 	case errors.Is(err, client.ErrDeclined):
 		return exitError{err, exitDeclined}
-	case errors.Is(err, client.ErrExpired):
-		return exitError{err, exitExpired}
 	case errors.Is(err, client.ErrNoSuchKey):
 		return exitError{err, exitUsage}
 	}

@@ -827,6 +827,7 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [Sealing ends for good if a dead validator is removed while another is on a new host](removing-a-dead-validator-ends-sealing.md)
 - [Repeating a guardian's removal put it off](repeat-puts-off-a-guardians-removal.md)
 - [A repeated account exhausted a node's memory](repeated-account-exhausts-memory.md)
+- [A repeated capture was called expired, although it had been made](repeated-capture-is-called-expired.md)
 - [A capture with `keepOpen: null` could not be repeated](repeated-capture-is-refused-if-keep-open-is-null.md)
 - [A repeated capture exited as a decline](repeated-capture-says-declined.md)
 - [A repeated refund or capture at `sealed` stayed undecided](repeated-sealed-refund-stays-undecided.md)

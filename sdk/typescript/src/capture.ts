@@ -1,9 +1,12 @@
 // Captures and releases that are safe to repeat. docs/payments.md explains how.
 
 import type { Amount, Hex, Level, ProvenReceipt, Purchase } from "./api.js";
+import { ownAttemptExpired } from "./declines.js";
 import {
   CaptureError,
   DeclinedError,
+  DeniedError,
+  ExpiredError,
   HoldClosedError,
   IndexError,
   KestrelError,
@@ -63,6 +66,8 @@ const RETRY_MS = 100;
 const RECEIPT_PATIENCE_MS = 1500;
 /** Takes its place once nothing else can confirm the hold. */
 const SLOW_RECEIPT_PATIENCE_MS = 20_000;
+/** How many of a call's attempts may expire before it gives up. */
+const ATTEMPTS = 3;
 
 const textOf = ({ payee, amount }: Part) => `${payee}=${amount}`;
 
@@ -102,6 +107,9 @@ export interface HoldChain extends Chain {
 export class Capturer {
   /** How many steps a node must show, to be past every record that led to a decline. */
   #leastSteps = 0;
+  /** An attempt's decline or denial. It is the answer only if the hold then shows that no other call has made the capture. */
+  #no: Error | undefined;
+  #expiries = 0;
 
   constructor(
     private readonly client: HoldChain,
@@ -221,12 +229,16 @@ export class Capturer {
     this.#checkPayee(hold);
     const earlier = captureNamed(hold, this.step.reference);
     if (earlier) return this.#repeat(earlier);
+    if (this.#no) throw this.#no;
     const now = await this.client.time({ signal: this.signal });
     try {
       return await this.client.pay(this.key, this.#terms(hold, now), this.#at(this.level));
     } catch (error) {
-      if (!(error instanceof DeclinedError && ["hold_closed", "capture_mismatch"].includes(error.reason))) throw error;
-      this.#leastSteps = Math.max(this.#leastSteps, hold.captures.length + 1);
+      if (error instanceof DeclinedError && ["hold_closed", "capture_mismatch"].includes(error.reason))
+        this.#leastSteps = Math.max(this.#leastSteps, hold.captures.length + 1);
+      else if (error instanceof DeclinedError || error instanceof DeniedError) this.#no = error;
+      else if (!(error instanceof ExpiredError)) throw error;
+      else if (++this.#expiries === ATTEMPTS) throw ownAttemptExpired();
       return undefined;
     }
   }

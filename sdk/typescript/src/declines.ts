@@ -1,5 +1,6 @@
 import type { Hex, ProvenReceipt } from "./api.js";
 import { marksRequest } from "./purchase.js";
+import { NO_ID, UndecidedError } from "./errors.js";
 
 const MOST_DECLINES = 256;
 
@@ -17,3 +18,8 @@ export class RecentDeclines {
     return this.#ids.includes(id);
   }
 }
+
+/** Takes the place of an expiry, in a call that another may have made before. */
+export const ownAttemptExpired = (): UndecidedError =>
+  new UndecidedError(NO_ID, "this call's attempt has expired, but another call may have done the same");
+

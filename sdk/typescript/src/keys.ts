@@ -1,7 +1,13 @@
 // Reading and changing an account's keys, mandates and guardian.
 
 import type { Amount, AsOf, Hex, ProvenReceipt, Purchase, Records } from "./api.js";
-import { DeclinedError, DeniedError, MalformedError, NoSuchKeyError } from "./errors.js";
+import { ownAttemptExpired } from "./declines.js";
+import {
+  DeclinedError,
+  DeniedError,
+  ExpiredError,
+  MalformedError,
+  NoSuchKeyError } from "./errors.js";
 import { ALL_RIGHTS, type Grant, checkBound } from "./grant.js";
 import {
   type AccountKey,
@@ -45,7 +51,7 @@ type ReadAs = <T>(key: Signer, account: Hex, read: () => Promise<T>) => Promise<
 
 /**
  * Is `Client.keys`. A key is named by its address: see `addressOf`. An account can change its keys once it has
- * received money. The changes throw what `Client.pay` does.
+ * received money. The changes throw what `Client.pay` does, but an UndecidedError for an expiry.
  */
 export class Keys {
   readonly #chain: Chain;
@@ -219,6 +225,7 @@ export class Keys {
       } catch (failure) {
         if (failure instanceof DeclinedError && failure.reason === "insufficient_funds")
           failure.message += `: ${account} has never received money, so pay it any amount first`;
+        if (failure instanceof ExpiredError) throw ownAttemptExpired();
         if (!(failure instanceof DeniedError && failure.reason === "keys_changed")) throw failure;
         denial = failure;
       }

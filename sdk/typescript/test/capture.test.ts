@@ -164,3 +164,20 @@ test("a slow receipt proves a hold that no second node can confirm", async (t) =
     assert.equal(amount, "100");
   }
 });
+
+test("a repeated capture gets the first receipt, whatever becomes of its own attempt", async () => {
+  const terms = { amount: 40n, keepOpen: true, reference: "a" };
+  const made = await capture({ hold: async () => untouched }, terms);
+  const captures = [{ id: sdk.purchaseId(made as sdk.Purchase), name: "0xca978112ca1bbdca", amount: "40" }];
+  const wait = async (wanted: string) => (wanted === id ? placed : made);
+  const denial = new sdk.RpcError({ code: 1, message: "", data: { reason: "key_expired", retry: "never" } });
+  const decline = new sdk.DeclinedError({ reason: "payee_frozen" } as sdk.ProvenReceipt);
+  for (const no of [new sdk.ExpiredError(id), new sdk.DeniedError(id, denial), decline]) {
+    const leaving = (after: object) => {
+      let hold: object = untouched;
+      return capture({ hold: async () => hold, wait, pay: () => ((hold = after), Promise.reject(no)) }, terms);
+    };
+    assert.equal(await leaving({ ...untouched, held: "60", captures }), made);
+    await assert.rejects(leaving(untouched), no instanceof sdk.ExpiredError ? sdk.UndecidedError : no);
+  }
+});

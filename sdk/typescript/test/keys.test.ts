@@ -92,3 +92,9 @@ test("a key that may only refund needs a bound", () => {
   checkBound({ rights: ["refund"], budget: 5n });
   checkBound({ rights: ["refund", "pay"] });
 });
+
+test("an expired attempt leaves a change of keys undecided", async () => {
+  const chain = { network, time: async () => 1e12, pay: () => Promise.reject(new sdk.ExpiredError("0x")) };
+  const [keys, own] = [new Keys(chain as any, (_, __, read) => read()), sdk.Key.generate()];
+  await assert.rejects(keys.revoke(own, own.address), sdk.UndecidedError);
+});

@@ -203,7 +203,8 @@ test("a row's receipt without a seq does not spoil later reads", () => {
 test("one node cannot give an earlier row a false id", async () => {
   const { rows } = new PayoutRun({} as any, {} as any, key, { id: "May", rows: [{ payee, amount: 5n }] }, {});
   const value = toHex(join(u32(2e9), u32(1), u64(5), await listOf(key, rows)));
-  const unchanged = { ...begun, provenRecord: async () => ({ records: [{ value }] }) };
+  const records = async () => ({ records: [{ value }] });
+  const unchanged = { rows: anyRows, records, provenRecord: records };
   assert.match((await payOut(unchanged))[0]!.id!, /^0x/);
   assert.deepEqual(await payOut({ ...unchanged, prove: refuse("expired") }), [{ state: "already_paid" }]);
 });

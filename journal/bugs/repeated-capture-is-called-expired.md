@@ -1,0 +1,15 @@
+# A repeated capture was called expired, although it had been made
+
+**Found by** an independent test of the clients.
+
+**How it showed.** A till sent a capture and died. Its repeat read the hold just before that executed, and then its link stalled for 13 s. It was told that the capture had expired, and that paying afresh was safe.
+Steps, releases and changes of keys did the same.
+
+**Cause.** Each call signs its own purchase, and passed that one's expiry on. It is [an earlier mistake](an-attempt-was-taken-for-its-request.md) again.
+
+**Fix.** A capture reads the hold again after any no. If no other call has made it, a decline or denial stands, and an expired attempt is signed afresh. After three expiries the call is undecided, since another's attempt may still be on its way.
+A change of keys that expires is undecided at once: signing it afresh could undo a later one. One that its own earlier call overtakes still gets `keys_changed`, which tells the caller to read the keys.
+
+**Cost.** A declined or denied capture takes 100 ms longer, and reads the hold once more. A change of keys that has truly expired exits with 5, and not 4.
+
+**Test.** `TestARepeatedCaptureGetsTheFirstReceiptWhateverBecomesOfItsOwnAttempt` and `TestAnExpiredAttemptLeavesACaptureOrAChangeOfKeysUndecided`, and their like in the SDK.
