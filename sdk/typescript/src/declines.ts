@@ -22,4 +22,3 @@ export class RecentDeclines {
 /** Takes the place of an expiry, in a call that another may have made before. */
 export const ownAttemptExpired = (): UndecidedError =>
   new UndecidedError(NO_ID, "this call's attempt has expired, but another call may have done the same");
-

@@ -2,12 +2,7 @@
 
 import type { Amount, AsOf, Hex, ProvenReceipt, Purchase, Records } from "./api.js";
 import { ownAttemptExpired } from "./declines.js";
-import {
-  DeclinedError,
-  DeniedError,
-  ExpiredError,
-  MalformedError,
-  NoSuchKeyError } from "./errors.js";
+import { DeclinedError, DeniedError, ExpiredError, MalformedError, NoSuchKeyError } from "./errors.js";
 import { ALL_RIGHTS, type Grant, checkBound } from "./grant.js";
 import {
   type AccountKey,
