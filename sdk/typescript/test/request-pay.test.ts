@@ -102,17 +102,6 @@ test("a wallet is told of the request, and not of one attempt", { timeout: 180_0
     },
   );
 
-  await t.test("a time that only a node vouches for does not stretch a link's attempt", async (t) => {
-    const link = client.newRequest({ payee, amount: 10n, lifetimeMs: 86_400_000 });
-    const behind = (await client.time()) - performance.now() - 5000;
-    t.mock.method(Date, "now", () => Math.round(behind + performance.now()));
-    const wallet = await sdk.Client.connect({ urls: devnet.validators });
-    t.after(() => wallet.close());
-    const sign = async (digest: Uint8Array) => rich.sign(digest);
-    const paid = await wallet.payRequest({ publicKey: rich.publicKey, sign }, link);
-    assert.ok(paid.expiry * 1000 - Date.now() < 22_000);
-  });
-
   await t.test("a node that hides the protocol hides no payment", async () => {
     const [poor, bill] = [sdk.Key.generate(), client.newRequest({ payee, amount: 10n })];
     const { receipt } = await client.payRequest(poor, bill).catch((declined) => declined);
@@ -157,20 +146,25 @@ test("a wallet is told of the request, and not of one attempt", { timeout: 180_0
     assert.equal((await client.payRequest(rich, plain)).id, retried.id);
   });
 
-  await t.test("a fast clock does not vouch for a node's late time", async (t) => {
-    const link = client.newRequest({ payee, amount: 10n, lifetimeMs: 86_400_000 });
-    const [{ now }, { call }] = [Date, Connection.prototype];
-    t.mock.method(Date, "now", () => now() + 9000);
-    t.mock.method(Connection.prototype, "call", async function (this: Connection, ...asked: Parameters<typeof call>) {
-      const answer: any = await call.apply(this, asked);
-      return asked[0] === "kestrel_status" ? { ...answer, slot: answer.slot + 18 } : answer;
+  // The shop's client may hear the lie too, so it makes both links first.
+  const links = [0, 9000].map((fastMs) => ({
+    fastMs,
+    link: client.newRequest({ payee, amount: 10n, lifetimeMs: 86_400_000 }),
+  }));
+  for (const { fastMs, link } of links)
+    await t.test(`a late time does not stretch a link's attempt, on a clock ${fastMs} ms fast`, async (t) => {
+      const [began, { now }, { call }] = [Date.now(), Date, Connection.prototype];
+      t.mock.method(Date, "now", () => now() + fastMs);
+      t.mock.method(Connection.prototype, "call", async function (this: Connection, ...asked: Parameters<typeof call>) {
+        const answer: any = await call.apply(this, asked);
+        return asked[0] === "kestrel_status" ? { ...answer, slot: answer.slot + 14 } : answer;
+      });
+      const sign = async (digest: Uint8Array) => rich.sign(digest);
+      const wallet = await sdk.Client.connect({ urls: devnet.validators });
+      t.after(() => wallet.close());
+      await sleep(2100); // It then asks for the time again.
+      const paid = await wallet.payRequest({ publicKey: rich.publicKey, sign }, link);
+      assert.ok(paid.expiry * 1000 - began > 25_000, "the wallet did not take the late time");
+      assert.ok(paid.expiry * 1000 - now() < 22_000);
     });
-    const sign = async (digest: Uint8Array) => rich.sign(digest);
-    const wallet = await sdk.Client.connect({ urls: devnet.validators });
-    t.after(() => wallet.close());
-    await sleep(2100); // It then asks for the time again.
-    const paid = await wallet.payRequest({ publicKey: rich.publicKey, sign }, link);
-    assert.ok(paid.expiry - link.since! > 25, "the wallet did not take the late time");
-    assert.ok(paid.expiry * 1000 - paid.time < 23_000);
-  });
 });
