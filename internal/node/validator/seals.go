@@ -31,8 +31,9 @@ type sealing struct {
 	final     uint64
 	undivided bool
 	notes     recordFile[seal.Note]
-	// remembers is as in seal.Sealer.
+	// remembers and reporters are as in seal.Sealer.
 	remembers atomic.Bool
+	reporters atomic.Pointer[[]chain.PrivateKey]
 	// reports are signed once, since anyone may ask for them and the key may be in an HSM.
 	reports atomic.Pointer[[]api.Report]
 
@@ -102,6 +103,7 @@ func (s *sealing) run(ctx context.Context) error {
 	for sealer := seal.New(n.replica, s, n.recalled.note); ctx.Err() == nil; {
 		view := n.currentView()
 		sealer.Step(n.steady(), seal.Standing{Keys: n.seat.Load().private, CaughtUp: view.Voting, Undivided: view.Undivided, Committed: view.Locked}, s.takeInbox())
+		s.reporters.Store(new(sealer.Reporters()))
 		if s.remembers.Store(sealer.Remembers()); warning.due(n.steady(), view.Voting && !sealer.Sure()) {
 			n.Log.Warn(s.describeDoubt(sealer))
 		}
@@ -133,7 +135,11 @@ func (s *sealing) signedReports() []api.Report {
 	if s.node.forgetful() {
 		return nil
 	}
-	signed := s.node.replica.Seals().SignReports(s.node.seat.Load().private)
+	keys := s.node.seat.Load().private
+	if reporters := s.reporters.Load(); reporters != nil && s.node.replica.Network().Protocol.Rules().Seals {
+		keys = *reporters
+	}
+	signed := s.node.replica.Seals().SignReports(keys)
 	if signed != nil {
 		s.reports.Store(&signed)
 	}
@@ -164,7 +170,7 @@ func (s *sealing) describeDoubt(sealer *seal.Sealer) string {
 	if sealer.SignedElsewhere() {
 		return "this validator has pledged a block that is not on its chain, or whose hash it has yet to fetch, as " + s.notes.path + " shows" + until + ": see 'A fork' in docs/recovery.md"
 	}
-	return "this validator has no note of what it has pledged" + until + ", or all of them are voting. If a former validator is gone without handing over, it also needs a waiver: see docs/seals.md"
+	return "this validator has no note of what its keys have pledged" + until + ", or all of them are voting. If a former validator is gone without handing over, it also needs a waiver: see docs/seals.md"
 }
 
 // sync makes the store durable. On a slow disk it waits for the next vote's sync to do that, unless the chain stands still.

@@ -89,7 +89,7 @@ func (s *Sealer) hearAttestation(from chain.Validator, theirs *chain.Attestation
 // collect adds the others' signatures that we lack to the tally, and reports whether they were true. A false one is no fault of its voter's.
 func (s *Sealer) collect(from chain.Validator, stage chain.Stage, b *block, votes []chain.Vote) bool {
 	digest := (&chain.Attestation{Stage: stage, Header: b.Header}).Digest(s.network.ID, s.network.Committee)
-	self, _, seated := s.keyIn(s.network.Committee)
+	self, seated := s.seatIn(s.network.Committee)
 	for _, vote := range votes {
 		switch {
 		case !s.network.Has(vote.Voter):

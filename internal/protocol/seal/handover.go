@@ -23,7 +23,7 @@ func (s *Sealer) handOver() {
 	}
 	for _, h := range incomplete {
 		if a, signers, err := s.network.HandoverTo(h.Epoch); err == nil && s.memory.sure && h.Epoch > s.memory.note.Abstains && s.mayHandOver(a) && !s.awaitsDisk(a) {
-			if seat, _, ok := s.keyIn(signers); ok && !h.Has(seat) {
+			if seat, _, ok := s.signerIn(signers); ok && !h.Has(seat) {
 				s.want(*a)
 			}
 		}
@@ -38,7 +38,7 @@ func (s *Sealer) handOver() {
 // mayHandOver reports whether all that we have ever pledged in an epoch comes before its end.
 // A validator that has lost its seat can never catch up, and may have missed that end.
 func (s *Sealer) mayHandOver(a *chain.Attestation) bool {
-	if _, _, seated := s.keyIn(s.network.Committee); seated {
+	if _, seated := s.seatIn(s.network.Committee); seated {
 		return s.own.CaughtUp && s.seals.HasLocked(&a.Header)
 	}
 	return s.seals.Handovers.LeadsTo(&a.Header)

@@ -22,7 +22,19 @@ type Note struct {
 	Abstains chain.Epoch
 	// Partial says that another host may have signed more. The note then only keeps the validator from a rival of what it names.
 	Partial bool
+	// Seats are those whose keys the note speaks for. One without any is for the seat that the validator had last.
+	Seats Seats
 }
+
+// Seats is a set with a bit for each seat.
+type Seats [chain.MaxValidators / 8]byte
+
+func (s Seats) with(v chain.Validator) Seats {
+	s[v/8] |= 1 << (v % 8)
+	return s
+}
+
+func (s Seats) has(v chain.Validator) bool { return s.with(v) == s }
 
 // Binds reports whether a note forbids anything that an earlier one allowed. It must then be durable before the validator signs.
 func (n Note) Binds(earlier Note) bool {
@@ -35,6 +47,7 @@ func (n Note) Binds(earlier Note) bool {
 type memory struct {
 	note Note
 	// sure says that all which the validator has ever signed, and which can count towards a seal, is on its chain. No node leaves its chain, so that lasts.
+	// It holds only for the seats of the note.
 	sure bool
 	// unsaved says that the store and the note are to be synced, although no signature may be waiting for that.
 	unsaved bool
@@ -47,7 +60,11 @@ type memory struct {
 // recall looks for a reason to be sure.
 func (s *Sealer) recall() {
 	m := &s.memory
-	if m.sure {
+	if m.note != (Note{}) && m.note.Seats == (Seats{}) {
+		m.note.Seats = s.withLastSeat(Seats{})
+	}
+	if s.Sure() {
+		m.rejoinedAt = 0
 		return
 	}
 	if m.firstKeys == nil {
@@ -58,17 +75,38 @@ func (s *Sealer) recall() {
 	if m.rejoinedAt == 0 && s.own.CaughtUp {
 		m.rejoinedAt = s.own.Committed
 	}
-	if _, _, seated := s.keyIn(s.network.Committee); seated {
+	if _, seated := s.seatIn(s.network.Committee); seated {
 		s.seals.Handovers.SeekPathFrom(0, chain.Hash{})
 	} else {
 		s.seals.Handovers.SeekPathFrom(m.note.Seq, m.note.Hash)
 	}
-	if m.sure = s.holdsNote(); m.sure || !s.isVouchedFor() {
+	if m.sure = s.holdsNote(); s.Sure() || !s.isVouchedFor() {
 		return
 	}
 	if locked, err := s.committed(); err == nil {
-		m.sure, m.unsaved, m.note = true, true, Note{Seq: locked.Seq, Hash: locked.Hash, Abstains: slices.Max(append(s.seals.Handovers.After(0).Waived(), s.firstSeat(s.own.Keys...)))}
+		abstains := slices.Max(append(s.seals.Handovers.After(0).Waived(), s.firstSeat(s.own.Keys...)))
+		m.sure, m.unsaved, m.note = true, true, Note{Seq: locked.Seq, Hash: locked.Hash, Abstains: abstains, Seats: s.withLastSeat(m.note.Seats)}
 	}
+}
+
+// withLastSeat adds the seat that the validator has, or had last.
+func (s *Sealer) withLastSeat(seats Seats) Seats {
+	for _, c := range slices.Backward(s.network.Committees()) {
+		if v, ok := s.seatIn(c); ok {
+			return seats.with(v)
+		}
+	}
+	return seats
+}
+
+// signerIn returns our seat in a committee and its key, if the note speaks for that seat. Another validator's key may have signed anything.
+func (s *Sealer) signerIn(c *chain.Committee) (chain.Validator, chain.PrivateKey, bool) {
+	for _, key := range s.own.Keys {
+		if seat, ok := c.SeatOf(key.Public()); ok && s.memory.note.Seats.has(seat) {
+			return seat, key, true
+		}
+	}
+	return 0, chain.PrivateKey{}, false
 }
 
 func (s *Sealer) committed() (*chain.Header, error) {
@@ -154,8 +192,11 @@ func (n *Note) extend(a *chain.Attestation, network *chain.Network) {
 // Note returns what the driver must save after BeginSync, once the store is synced.
 func (s *Sealer) Note() Note { return s.memory.note }
 
-// Sure reports whether the validator knows that it has signed for no rival of its chain. Until then it signs nothing.
-func (s *Sealer) Sure() bool { return s.memory.sure }
+// Sure reports whether the validator knows that it has signed for no rival of its chain. Until then it signs nothing for its present seat.
+func (s *Sealer) Sure() bool {
+	seat, seated := s.seatIn(s.network.Committee)
+	return s.memory.sure && (!seated || s.memory.note.Seats.has(seat))
+}
 
 // SignedElsewhere reports whether the note may be of another side of a fork. So it may while a snapshot has skipped the hash at its seq,
 // even if no peer has that: the other side's liars could say so.
@@ -168,4 +209,19 @@ func (s *Sealer) SignedElsewhere() bool {
 // Remembers reports whether the validator's testimony shows every block that it may have helped to seal.
 func (s *Sealer) Remembers() bool {
 	return s.memory.sure && max(s.seals.Pledges().Seq(), s.seals.Latest().Seq()) >= s.memory.note.Gathered
+}
+
+// Reporters returns the keys for which the validator Remembers. It knows nothing of another seat's, nor of one that lost its seat before the note began.
+func (s *Sealer) Reporters() []chain.PrivateKey {
+	if !s.Remembers() {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(s.own.Keys), func(key chain.PrivateKey) bool {
+		for _, c := range slices.Backward(s.network.Committees()) {
+			if seat, ok := c.SeatOf(key.Public()); ok {
+				return !s.memory.note.Seats.has(seat) || c.Epoch < s.memory.note.Abstains
+			}
+		}
+		return false
+	})
 }

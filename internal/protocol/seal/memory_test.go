@@ -182,13 +182,56 @@ func TestANewcomerDoesNotHandOverWithAFormerKeyThatItGetsLater(t *testing.T) {
 }
 
 // Key 3 may have sealed another side, of which the note of validator 0 knows nothing.
-func TestKnownIssueANoteVouchesForAnotherValidatorsKey(t *testing.T) {
+func TestANoteDoesNotVouchForAnotherValidatorsKey(t *testing.T) {
+	for _, given := range []string{"before its first step", "at a restart", "while it runs"} {
+		b := newTable(t)
+		m := b.members[0]
+		if given != "before its first step" {
+			b.chain.Finalize()
+			b.run()
+		}
+		if given == "at a restart" {
+			m.Sealer = seal.New(m.Reader, m, m.Note())
+		}
+		b.chain.ChangeValidators(b.Rekey(3))
+		m.keys, b.members[3].down = []chain.PrivateKey{b.ValidatorKeys[3], b.ValidatorKeys[0]}, true
+		if b.run(); m.Seals().Handovers.To(1).Has(3) || len(m.Reporters()) != 1 {
+			t.Errorf("given that key %s, it has handed over with it, or would report for it", given)
+		}
+		if !m.Seals().Handovers.To(1).Has(0) {
+			t.Errorf("given that key %s, it does not hand over with its own", given)
+		}
+	}
+}
+
+func TestAHostThatTakesOverAnotherSeatSealsOnlyOnceItIsVouchedFor(t *testing.T) {
 	b := newTable(t)
-	m := b.members[0]
-	b.chain.ChangeValidators(b.Rekey(3))
-	m.keys, b.members[3].down = []chain.PrivateKey{b.ValidatorKeys[3], b.ValidatorKeys[0]}, true
+	sealed := b.chain.Finalize().Header.Seq
 	b.run()
-	knownissue.Expect(t, "it hands over with that key", m.Seals().Handovers.To(1).Has(3))
+	m := b.members[3]
+	m.Sealer, b.members[0].down = seal.New(m.Reader, m, b.members[0].Note()), true
+	final := b.chain.Finalize().Header.Seq
+	b.run()
+	b.expectSealed(1, sealed)
+	m.undivided = true
+	b.run()
+	b.expectSealed(1, final)
+}
+
+func TestANewcomerDoesNotReportForAFormerKeyThatItGetsLater(t *testing.T) {
+	b := newTable(t)
+	m, edit := b.members[3], b.Rekey(3)
+	b.chain.ChangeValidators(edit)
+	m.keys, b.members[2].down = []chain.PrivateKey{b.KeyOf(edit.Key), b.ValidatorKeys[3]}, true
+	if b.run(); len(m.Reporters()) != 2 {
+		t.Errorf("the host that had both keys reports for %v", m.Reporters())
+	}
+	m.Sealer, m.undivided, m.keys = seal.New(m.Reader, m, seal.Note{}), true, m.keys[:1]
+	b.run()
+	m.keys = m.keys[:2]
+	if b.run(); len(m.Reporters()) != 1 || m.Reporters()[0].Public() != edit.Key {
+		t.Errorf("the newcomer reports for %v", m.Reporters())
+	}
 }
 
 func TestASnapshotDoesNotHideANotedRival(t *testing.T) {

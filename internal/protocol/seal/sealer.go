@@ -137,14 +137,14 @@ func (s *Sealer) stopped() bool {
 	return s.replica.Forks().Open() != nil || s.replica.Epochs.Obstacle() != nil
 }
 
-// keyIn returns our seat in a committee, and its key.
-func (s *Sealer) keyIn(c *chain.Committee) (chain.Validator, chain.PrivateKey, bool) {
+// seatIn returns our seat in a committee.
+func (s *Sealer) seatIn(c *chain.Committee) (chain.Validator, bool) {
 	for _, key := range s.own.Keys {
 		if seat, ok := c.SeatOf(key.Public()); ok {
-			return seat, key, true
+			return seat, true
 		}
 	}
-	return 0, chain.PrivateKey{}, false
+	return 0, false
 }
 
 // followChain adds the blocks that have become final to the window.
@@ -160,7 +160,7 @@ func (s *Sealer) followChain() {
 // pledge sets out to pledge the latest blocks.
 func (s *Sealer) pledge() {
 	for _, b := range s.unsealed() {
-		if b.stage == 0 && s.own.CaughtUp && s.memory.sure && b.Block+mostAtOnce > s.final {
+		if b.stage == 0 && s.own.CaughtUp && s.Sure() && b.Block+mostAtOnce > s.final {
 			b.stage = chain.StagePledge
 			s.want(chain.Attestation{Stage: b.stage, Header: b.Header})
 		}
@@ -187,7 +187,7 @@ func (s *Sealer) signDurable() {
 	}
 	for _, a := range durable {
 		signers := s.network.CommitteeOf(a.Epoch())
-		seat, key, ok := s.keyIn(signers)
+		seat, key, ok := s.signerIn(signers)
 		if !ok || a.Stage != chain.StageHandover && (!s.own.CaughtUp || signers != s.network.Committee) {
 			continue
 		}
@@ -247,7 +247,7 @@ func (s *Sealer) Awaited() int {
 // repeat sends our latest pledge and seal again while their blocks are not sealed. Whoever has the seal answers with that.
 // It also offers one peer all that we have collected for those blocks.
 func (s *Sealer) repeat() {
-	seat, _, ok := s.keyIn(s.network.Committee)
+	seat, ok := s.seatIn(s.network.Committee)
 	if !ok || s.now < s.repeatAt || s.stopped() {
 		return
 	}
@@ -269,7 +269,7 @@ func (s *Sealer) repeat() {
 }
 
 func (s *Sealer) broadcast(class wire.Class, message []byte) {
-	self, _, seated := s.keyIn(s.network.Committee)
+	self, seated := s.seatIn(s.network.Committee)
 	for _, v := range s.network.Voters() {
 		if v != self || !seated {
 			s.sender.Send(v, class, message)
