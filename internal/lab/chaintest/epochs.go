@@ -105,6 +105,14 @@ func (n *Node) RestartAfterHead(epoch chain.Epoch) error {
 	return err
 }
 
+// OrdinaryRestartAfter is OrdinaryRestartProof for a base in the node's log that nobody has seen locked.
+func (n *Node) OrdinaryRestartAfter(head *chain.Header, epoch chain.Epoch) *chain.EpochProof {
+	base := chain.UnlockedBase(*head)
+	restart := *n.network.OrdinaryRestartProof(&base, epoch).Act.Change.(*chain.Restart)
+	restart.Certified = n.LatestLock().Certificate.Ballot
+	return n.network.consent(chain.RestartProof(n.network.Act(0, &restart), nil, base))
+}
+
 // consent signs for every seat of a restart's committee, whatever its validator has locked.
 func (n *Network) consent(proof *chain.EpochProof) *chain.EpochProof {
 	seats, _ := proof.Act.Change.(*chain.Restart).Seats(cmp.Or(n.laterCommittees[proof.Certificate.Hash], n.Network.Committee))

@@ -76,11 +76,13 @@ type Desk struct {
 	callers sync.Map
 	// seekingCalls counts the calls during which the node has lacked a lock that it once had.
 	seekingCalls atomic.Uint32
+	// lacking has the handovers that each known key showed to be incomplete in its last call. It is guarded by mu.
+	lacking map[chain.PublicKey][]chain.Epoch
 }
 
 // New returns the desk of the node with this replica and store.
 func New(r *replica.Reader, s *store.Store, own Chain, log *slog.Logger) *Desk {
-	return &Desk{replica: r, store: s, chain: own, log: log}
+	return &Desk{replica: r, store: s, chain: own, log: log, lacking: map[chain.PublicKey][]chain.Epoch{}}
 }
 
 type greeting struct {
@@ -200,7 +202,7 @@ func (d *Desk) exchange(ctx context.Context, conn net.Conn, key chain.PublicKey,
 	case theirs.Base != ours.Base:
 		return inTurn(dialled, tell, listen)
 	case theirs.knowsEnds() && len(network.NeedingHandovers()) > 0:
-		if err := d.swapHandovers(conn, dialled, known); err != nil {
+		if err := d.swapHandovers(conn, key, dialled, known); err != nil {
 			return err
 		}
 	}

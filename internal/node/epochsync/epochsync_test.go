@@ -42,7 +42,14 @@ func offer(t *testing.T, network *chaintest.Network, giver *chaintest.Node, give
 
 // call has one node dial another, whose chain is the taker.
 func call(t *testing.T, from, to *chaintest.Node, fromKey, toKey chain.PublicKey, taken *taker) {
-	log := slog.New(slog.DiscardHandler)
+	connect(t, deskOf(from, new(taker)), deskOf(to, taken), fromKey, toKey)
+}
+
+func deskOf(node *chaintest.Node, own Chain) *Desk {
+	return New(node.Reader, node.Store, own, slog.New(slog.DiscardHandler))
+}
+
+func connect(t *testing.T, from, to *Desk, fromKey, toKey chain.PublicKey) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -52,7 +59,7 @@ func call(t *testing.T, from, to *chaintest.Node, fromKey, toKey chain.PublicKey
 	go func() {
 		conn, err := net.Dial("tcp", listener.Addr().String())
 		if err == nil {
-			err = New(from.Reader, from.Store, new(taker), log).Exchange(t.Context(), conn, toKey, true)
+			err = from.Exchange(t.Context(), conn, toKey, true)
 		}
 		given <- err
 	}()
@@ -60,7 +67,7 @@ func call(t *testing.T, from, to *chaintest.Node, fromKey, toKey chain.PublicKey
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Log(New(to.Reader, to.Store, taken, log).Exchange(t.Context(), conn, fromKey, false), <-given)
+	t.Log(to.Exchange(t.Context(), conn, fromKey, false), <-given)
 }
 
 // finalize adds a block, with the sub-blocks that history is made of.
@@ -287,5 +294,25 @@ func TestARemovedValidatorWithoutItsDiskLearnsThatItsNoteLeadsToTheBase(t *testi
 	}
 	if !removed.Seals().Handovers.FoundPath() {
 		t.Error("it could not hand over")
+	}
+}
+
+func TestEveryHandoverReachesTheOtherEndWhoeverDials(t *testing.T) {
+	for holder := range 2 {
+		network := chaintest.NewNetworkIn(chain.LatestProtocol, 3, 2, 1000)
+		nodes := [2]*chaintest.Node{network.NewNode(replica.Options{}), network.NewNode(replica.Options{})}
+		for range 20 {
+			nodes[holder].ChangeValidators(network.Rekey(2))
+			if err := nodes[holder].Seals().Handovers.Take(nodes[holder].Handover(nodes[holder].Network().Epoch, 3)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		from, to := deskOf(nodes[0], new(taker)), deskOf(nodes[1], new(taker))
+		for range 6 {
+			connect(t, from, to, network.Network.Key(0), network.Network.Key(1))
+		}
+		if lacking := nodes[1-holder].Seals().Handovers.Lacking(); lacking != nil || nodes[1-holder].Network().Epoch != 20 {
+			t.Errorf("with node %d as the holder, the other lacks %+v", holder, lacking)
+		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"kestrel/chain"
 	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/state/replica"
 )
 
@@ -162,4 +163,49 @@ func TestARestartedSideHaltsWhenItMeetsTheChainThatHadGoneOn(t *testing.T) {
 			t.Errorf("with a change of validators: %v, the images run: %v, and the chain runs: %v", changed, runs(images), runs(genuine))
 		}
 	}
+}
+
+// restartSide restarts a chain after its last lock, or after a partial block that nobody has seen locked.
+func restartSide(t *testing.T, network *chaintest.Network, side *chaintest.Node, unlocked bool) {
+	proof := network.OrdinaryRestartProof(side.LatestLock(), 1)
+	if unlocked {
+		proof = side.OrdinaryRestartAfter(&side.Propose().Header, 1)
+	}
+	if err := side.Epochs.Learn(proof); err != nil {
+		t.Fatal(err)
+	}
+	side.Lock(proof.Certificate)
+	side.EnterEpoch()
+}
+
+// runningAfterRestarts counts the sides of a fork that run on after they have met, if so many of them had restarted.
+func runningAfterRestarts(t *testing.T, restarted int, unlocked bool) int {
+	network := chaintest.NewNetwork(3, 2, 1000)
+	var sides [2]*chaintest.Node
+	for i := range sides {
+		sides[i] = network.NewNode(replica.Options{})
+		if sides[i].Finalize(network.Purchase(0, 1, 1)); i < restarted {
+			restartSide(t, network, sides[i], unlocked)
+		}
+		for range 3 {
+			sides[i].Finalize()
+		}
+	}
+	meet(t, sides)
+	return len(slices.DeleteFunc(sides[:], func(side *chaintest.Node) bool { return !runs(side) }))
+}
+
+func TestAForkHaltsBothSidesThoughTheyHaveRestartedSince(t *testing.T) {
+	for _, test := range []struct {
+		restarted int
+		unlocked  bool
+	}{{1, false}, {1, true}, {2, false}} {
+		if running := runningAfterRestarts(t, test.restarted, test.unlocked); running > 0 {
+			t.Errorf("%+v: %d sides run on", test, running)
+		}
+	}
+}
+
+func TestKnownIssueSidesThatHaveBothRestartedFromUnlockedBasesRunOn(t *testing.T) {
+	knownissue.Expect(t, "a side runs on", runningAfterRestarts(t, 2, true) > 0)
 }

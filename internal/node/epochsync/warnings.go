@@ -27,7 +27,10 @@ func (d *Desk) lockFor(theirs *greeting) *replica.Rival {
 	if halt := forks.Halt(); halt != nil {
 		return &halt.Rival
 	}
-	if theirs.Epoch < network.Epoch || theirs.Holds == 0 || theirs.Holds >= network.Base.Seq {
+	if theirs.Epoch < network.Epoch {
+		return d.lockBeforeRestart(network, theirs.Epoch)
+	}
+	if theirs.Holds == 0 || theirs.Holds >= network.Base.Seq {
 		return nil
 	}
 	own := forks.AsRival(theirs.Holds) // It took our epoch without being able to compare the base.
@@ -35,6 +38,24 @@ func (d *Desk) lockFor(theirs *greeting) *replica.Rival {
 		own.Epochs = nil
 	}
 	return own
+}
+
+// lockBeforeRestart returns our last lock of an epoch that a restart has ended, or nil. A node that has locked another
+// side of a fork refuses the restart, and so can verify nothing later.
+func (d *Desk) lockBeforeRestart(network *chain.Network, epoch chain.Epoch) *replica.Rival {
+	next := network.ProofsAfter(epoch)[0]
+	restart, ok := next.Act.Change.(*chain.Restart)
+	if !ok || network.ForcedSince(epoch) {
+		return nil
+	}
+	c := next.Certificate
+	if c.ByRestart() {
+		c = d.replica.Certificate(restart.Certified.Seq)
+	}
+	if c == nil || c.ByRestart() {
+		return nil
+	}
+	return &replica.Rival{Lock: chain.LockProof{Ancestor: chain.Ancestor{Seq: c.Seq, Hash: c.Hash}, Anchor: chain.Anchor{Certificate: c}}}
 }
 
 type part[T any] interface {
