@@ -843,6 +843,10 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [A restore under another name lost a revocation](restore-under-another-name-loses-a-revocation.md)
 - [Restoring a backup erased a validator's note of its pledges](restored-backups-seal-a-second-side.md)
 - [A snapshot hid the rival that a validator had noted](snapshot-hides-a-noted-rival.md)
+- [A validator that had reported for a successor sealed again after it lost its disk](lost-disk-seals-after-the-end.md)
+- [A removed validator's handovers got stuck after many epochs](removed-validator-stalls-after-many-epochs.md)
+- [A fork halted only the side that had been restarted](fork-with-a-restart-halts-only-one-side.md)
+- [A validator's votes vouch for a new host, although it has noted a rival](known-votes-vouch-despite-a-noted-rival.md)
 - [A restored endpoint missed a successor's first payments](restored-endpoint-misses-a-successors-payments.md)
 - [After a restart, `resume` went on without the only validator that had the final payments](resume-after-a-restart-skips-the-new-keys.md)
 - [`resume` undid a payment of the last second before an outage](resume-forgets-the-last-second.md)

@@ -19,6 +19,8 @@ const (
 	sealMessagesPerPeer = 16
 	// quickSync is the longest sync that sealing may begin by itself. A vote could have to wait for it.
 	quickSync = 10 * time.Millisecond
+	// reportPatience is how long a question for the reports waits for the note of the end.
+	reportPatience = 2 * time.Second
 )
 
 // sealing drives a seal.Sealer on a goroutine of its own, so that neither the loop nor a peer's link ever waits for it.
@@ -104,7 +106,7 @@ func (s *sealing) run(ctx context.Context) error {
 		view := n.currentView()
 		sealer.Step(n.steady(), seal.Standing{Keys: n.seat.Load().private, CaughtUp: view.Voting, Undivided: view.Undivided, Committed: view.Locked}, s.takeInbox())
 		s.reporters.Store(new(sealer.Reporters()))
-		if s.remembers.Store(sealer.Remembers()); warning.due(n.steady(), view.Voting && !sealer.Sure()) {
+		if s.remembers.Store(sealer.Remembers()); warning.due(n.steady(), view.Voting && (!sealer.Sure() || s.forgotEnd(sealer))) {
 			n.Log.Warn(s.describeDoubt(sealer))
 		}
 		if sealer.BeginSync() {
@@ -132,18 +134,31 @@ func (s *sealing) signedReports() []api.Report {
 	if signed := s.reports.Load(); signed != nil {
 		return *signed
 	}
-	if s.node.forgetful() {
+	if s.node.forgetful() || s.node.replica.Ending().End() == nil {
 		return nil
 	}
-	keys := s.node.seat.Load().private
-	if reporters := s.reporters.Load(); reporters != nil && s.node.replica.Network().Protocol.Rules().Seals {
-		keys = *reporters
-	}
-	signed := s.node.replica.Seals().SignReports(keys)
+	signed := s.node.replica.Seals().SignReports(s.awaitReporters())
 	if signed != nil {
 		s.reports.Store(&signed)
 	}
 	return signed
+}
+
+// awaitReporters gives the sealer a moment to note the end, since an export may follow that at once.
+func (s *sealing) awaitReporters() []chain.PrivateKey {
+	if !s.node.replica.Network().Protocol.Rules().Seals {
+		return s.node.seat.Load().private
+	}
+	for began := time.Now(); time.Since(began) < reportPatience; time.Sleep(seal.Interval / 10) {
+		if keys := s.reporters.Load(); keys != nil && *keys != nil {
+			return *keys
+		}
+	}
+	return nil
+}
+
+func (s *sealing) forgotEnd(sealer *seal.Sealer) bool {
+	return sealer.Note().Ended() && s.node.replica.Ending().End() == nil
 }
 
 const cannotNote = "cannot note what this validator pledges, so it takes no part in sealing; make record-dir writable"
@@ -167,6 +182,9 @@ func (s *sealing) saveNote(ctx context.Context, note seal.Note, saved *seal.Note
 
 func (s *sealing) describeDoubt(sealer *seal.Sealer) string {
 	const until = ", so it takes no part in sealing until over two thirds of the validators pledge its chain without it"
+	if s.forgotEnd(sealer) {
+		return "this validator has seen its chain end, as " + s.notes.path + " shows, so it takes no part in sealing: show it the end again"
+	}
 	if sealer.SignedElsewhere() {
 		return "this validator has pledged a block that is not on its chain, or whose hash it has yet to fetch, as " + s.notes.path + " shows" + until + ": see 'A fork' in docs/recovery.md"
 	}

@@ -24,7 +24,12 @@ type Note struct {
 	Partial bool
 	// Seats are those whose keys the note speaks for. One without any is for the seat that the validator had last.
 	Seats Seats
+	// End is the digest of the act that has ended the chain, if any.
+	End chain.Hash
 }
+
+// Ended reports whether the validator has seen the chain's end. It may have reported for a successor, and so signs nothing more.
+func (n Note) Ended() bool { return n.End != chain.Hash{} }
 
 // Seats is a set with a bit for each seat.
 type Seats [chain.MaxValidators / 8]byte
@@ -85,7 +90,17 @@ func (s *Sealer) recall() {
 	}
 	if locked, err := s.committed(); err == nil {
 		abstains := slices.Max(append(s.seals.Handovers.After(0).Waived(), s.firstSeat(s.own.Keys...)))
-		m.sure, m.unsaved, m.note = true, true, Note{Seq: locked.Seq, Hash: locked.Hash, Abstains: abstains, Seats: s.withLastSeat(m.note.Seats)}
+		m.sure, m.unsaved, m.note = true, true, Note{Seq: locked.Seq, Hash: locked.Hash, Abstains: abstains, Seats: s.withLastSeat(m.note.Seats), End: m.note.End}
+	}
+}
+
+// noteEnd keeps the promise of a report beyond the loss of the disk, which alone holds the end.
+func (s *Sealer) noteEnd() {
+	m, ending := &s.memory, s.replica.Ending()
+	if end := ending.End(); end != nil && m.sure && !m.note.Ended() {
+		m.note.End, m.unsaved = end.Proof.Act.Digest(), true
+	} else if ending.HasLapsed(m.note.End) {
+		m.note.End, m.unsaved = chain.Hash{}, true
 	}
 }
 
@@ -211,9 +226,10 @@ func (s *Sealer) Remembers() bool {
 	return s.memory.sure && max(s.seals.Pledges().Seq(), s.seals.Latest().Seq()) >= s.memory.note.Gathered
 }
 
-// Reporters returns the keys for which the validator Remembers. It knows nothing of another seat's, nor of one that lost its seat before the note began.
+// Reporters returns the keys that may sign a report, or nil unless the validator Remembers and its note of the end is saved.
+// It knows nothing of another seat's, nor of one that lost its seat before the note began.
 func (s *Sealer) Reporters() []chain.PrivateKey {
-	if !s.Remembers() {
+	if m := &s.memory; !s.Remembers() || !m.note.Ended() || m.unsaved || s.inSync {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(s.own.Keys), func(key chain.PrivateKey) bool {

@@ -8,6 +8,7 @@ import (
 	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/protocol/seal"
 	"kestrel/internal/state/ancestry"
+	"kestrel/internal/state/replica"
 )
 
 func TestAValidatorThatLostItsDiskSealsOnlyWhereItCanHaveSignedNoRival(t *testing.T) {
@@ -195,7 +196,7 @@ func TestANoteDoesNotVouchForAnotherValidatorsKey(t *testing.T) {
 		}
 		b.chain.ChangeValidators(b.Rekey(3))
 		m.keys, b.members[3].down = []chain.PrivateKey{b.ValidatorKeys[3], b.ValidatorKeys[0]}, true
-		if b.run(); m.Seals().Handovers.To(1).Has(3) || len(m.Reporters()) != 1 {
+		if b.run(); m.Seals().Handovers.To(1).Has(3) || len(m.reportersAtTheEnd()) != 1 {
 			t.Errorf("given that key %s, it has handed over with it, or would report for it", given)
 		}
 		if !m.Seals().Handovers.To(1).Has(0) {
@@ -218,19 +219,50 @@ func TestAHostThatTakesOverAnotherSeatSealsOnlyOnceItIsVouchedFor(t *testing.T) 
 	b.expectSealed(1, final)
 }
 
-func TestANewcomerDoesNotReportForAFormerKeyThatItGetsLater(t *testing.T) {
-	b := newTable(t)
-	m, edit := b.members[3], b.Rekey(3)
-	b.chain.ChangeValidators(edit)
-	m.keys, b.members[2].down = []chain.PrivateKey{b.KeyOf(edit.Key), b.ValidatorKeys[3]}, true
-	if b.run(); len(m.Reporters()) != 2 {
-		t.Errorf("the host that had both keys reports for %v", m.Reporters())
+func (m *member) reportersAtTheEnd() []chain.PrivateKey {
+	if err := m.EndChain(); err != nil {
+		m.table.Fatal(err)
 	}
-	m.Sealer, m.undivided, m.keys = seal.New(m.Reader, m, seal.Note{}), true, m.keys[:1]
-	b.run()
-	m.keys = m.keys[:2]
-	if b.run(); len(m.Reporters()) != 1 || m.Reporters()[0].Public() != edit.Key {
-		t.Errorf("the newcomer reports for %v", m.Reporters())
+	m.step()
+	return m.Reporters()
+}
+
+func TestANewcomerDoesNotReportForAFormerKeyThatItGetsLater(t *testing.T) {
+	for _, newcomer := range []bool{false, true} {
+		b := newTable(t)
+		m, edit := b.members[3], b.Rekey(3)
+		b.chain.ChangeValidators(edit)
+		both := []chain.PrivateKey{b.KeyOf(edit.Key), b.ValidatorKeys[3]}
+		if m.keys = both; newcomer {
+			m.Sealer, m.undivided, m.keys = seal.New(m.Reader, m, seal.Note{}), true, both[:1]
+		}
+		b.run()
+		want := len(m.keys)
+		m.keys = both
+		if got := m.reportersAtTheEnd(); len(got) != want || got[0].Public() != edit.Key {
+			t.Errorf("a host that began with %d keys reports for %v", want, got)
+		}
+	}
+}
+
+func TestAValidatorThatHasReportedSealsNothingAfterItLosesTheEnd(t *testing.T) {
+	for _, backup := range []bool{false, true} {
+		b := newTable(t)
+		m, sealed := b.members[0], b.chain.Finalize().Header.Seq
+		b.run()
+		if m.diskHangs = true; m.reportersAtTheEnd() != nil {
+			t.Error("it reports before its note is saved")
+		}
+		m.diskHangs = false
+		if m.step(); len(m.Reporters()) != 1 {
+			t.Fatal("it does not report")
+		}
+		note := m.Note()
+		m.Node, note.Partial = b.NewNode(replica.Options{}), backup
+		m.Sealer, m.undivided, b.members[3].down = seal.New(m.Reader, m, note), true, true
+		b.chain.Finalize()
+		b.run()
+		b.expectSealed(1, sealed)
 	}
 }
 
@@ -261,4 +293,28 @@ func TestASnapshotDoesNotHideANotedRival(t *testing.T) {
 			t.Errorf("%+v: with that hash, it has sealed up to %d", test, m.Seals().Latest().Seq())
 		}
 	}
+}
+
+func TestAnEndByRetiredOperatorsLeavesTheNoteWhenItLapses(t *testing.T) {
+	b := newTable(t)
+	m := b.members[0]
+	b.chain.FinalizeActs(b.Act(0, &chain.SetOperators{Operators: []chain.PublicKey{b.AccountKeys[0].Public()}}))
+	if m.reportersAtTheEnd(); !m.Note().Ended() {
+		t.Fatal("it has not noted the end")
+	}
+	b.members[3].down = true
+	final := b.chain.Finalize().Header.Seq
+	b.run()
+	b.expectSealed(1, final)
+}
+
+// A liar and validators 0 and 1 may have sealed the rival. Validator 1 has kept its note, but 0 hears only its votes.
+func TestKnownIssueVotesVouchForAHostAlthoughTheirValidatorHasNotedARival(t *testing.T) {
+	b := newTable(t)
+	m, voter := b.members[0], b.members[1]
+	m.Sealer, m.undivided = seal.New(m.Reader, m, seal.Note{}), true
+	voter.Sealer = seal.New(voter.Reader, voter, seal.Note{Seq: 1, Hash: chain.Hash{1}})
+	final := b.chain.Finalize().Header.Seq
+	b.run()
+	knownissue.Expect(t, "the other side is sealed too", m.Seals().Latest().Seq() == final)
 }

@@ -99,6 +99,7 @@ func (s *Sealer) Step(now time.Duration, own Standing, messages []Received) {
 		s.hear(m)
 	}
 	s.recall()
+	s.noteEnd()
 	s.pledge()
 	s.signDurable()
 	s.count()
@@ -134,7 +135,7 @@ func (s *Sealer) want(a chain.Attestation) {
 
 // stopped reports whether the validator must sign nothing: it has met a fork, consented to a restart, or seen the chain's end.
 func (s *Sealer) stopped() bool {
-	return s.replica.Forks().Open() != nil || s.replica.Epochs.Obstacle() != nil
+	return s.memory.note.Ended() || s.replica.Forks().Open() != nil || s.replica.Epochs.Obstacle() != nil
 }
 
 // seatIn returns our seat in a committee.

@@ -128,6 +128,12 @@ func (e *Ending) End() *End {
 	return saved.End
 }
 
+// HasLapsed reports whether the node once took the act with this digest for the end, and has since learned that its signers had been replaced.
+func (e *Ending) HasLapsed(act chain.Hash) bool {
+	saved := e.saved.Load()
+	return saved != nil && e.End() == nil && saved.Proof.Act.Digest() == act
+}
+
 // Take verifies a notice, from anyone, and makes it durable if it is news. Obstacle then stops the node.
 func (e *Ending) Take(notice api.EndParams) error {
 	r := e.replica

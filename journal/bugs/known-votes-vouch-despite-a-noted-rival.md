@@ -1,0 +1,12 @@
+# A validator's votes vouch for a new host, although it has noted a rival
+
+**Found by** reading the rules of the note, while fixing [another bug](note-vouches-for-any-key.md). It has been shown only in a staged test.
+
+**How it showed.** Of four validators, a liar and two honest ones seal one side of a fork. Both honest ones lose their disks and join the other side, and one has lost its note too. That one signs there, with the liar and the fourth. The manual said that both had to lose their notes.
+
+**Cause.** A validator without a note signs once every other has voted for its chain. A note forbids pledges, but not votes.
+
+**Not fixed.** Each peer would have to say that its note allows the chain. That is a new message, which a validator of 0.2.0 never sends.
+A validator could withhold its votes instead, but after a snapshot it [cannot tell a rival from its own chain](snapshot-hides-a-noted-rival.md), so finality would wait for old hashes.
+
+**Test.** `TestKnownIssueVotesVouchForAHostAlthoughTheirValidatorHasNotedARival` in `internal/protocol/seal`.
