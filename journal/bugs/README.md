@@ -606,6 +606,7 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [A till asked only one node about a pruned link](a-till-asked-only-one-node-for-a-pruned-link.md)
 - [The README's wallet kept a declined link](a-wallet-kept-a-declined-link.md)
 - [A wallet went by the protocol that one node named](a-wallet-went-by-the-protocol-that-one-node-named.md)
+- [An abandoned archive took its branch back from its bucket](abandoned-archive-refills-its-branch.md)
 - [One account in many groups stopped the books of all](account-in-many-groups-stops-the-books.md)
 - [`act submit` exited with 1 after its act had taken effect](act-submit-fails-with-its-output.md)
 - [An act that took effect was called still valid](act-that-took-effect-is-called-still-valid.md)

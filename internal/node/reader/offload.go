@@ -32,6 +32,8 @@ type offloading struct {
 	startedAt time.Time
 	// savedAt is when the latest Save that succeeded began, or nil.
 	savedAt atomic.Pointer[time.Time]
+	// savedAbandoned says that the node was on an abandoned branch by then. The bucket must know before the operator empties the folder.
+	savedAbandoned bool
 }
 
 func newOffloading(d *daemon.Daemon, config *Config) *offloading {
@@ -86,8 +88,9 @@ func (o *offloading) turn(ctx context.Context) (more bool, err error) {
 	if err != nil {
 		return false, err
 	}
+	abandoned := isAbandoned(o.daemon.Replica.Reader)
 	// A save would upload the waiting volumes too, as files.
-	if more, err = o.Move(ctx, replayed...); o.Usage().Waiting > 0 || o.overdue() < 0 {
+	if more, err = o.Move(ctx, replayed...); o.Usage().Waiting > 0 || o.overdue() < 0 && abandoned == o.savedAbandoned {
 		return more, err
 	}
 	began := time.Now()
@@ -98,17 +101,26 @@ func (o *offloading) turn(ctx context.Context) (more bool, err error) {
 		return more, errors.Join(err, failure)
 	}
 	o.savedAt.Store(&began)
+	o.savedAbandoned = abandoned
 	if failure := o.Tidy(ctx); failure != nil && ctx.Err() == nil {
 		o.log.Warn("outdated files stay in the bucket", "error", failure)
 	}
 	return more, errors.Join(err, o.Audit(ctx))
 }
 
+func isAbandoned(r *replica.Reader) bool {
+	return errors.Is(r.Epochs.Obstacle(), replica.ErrAbandoned)
+}
+
 // restore fills an empty data folder from the bucket. If that cannot be read, the archive must not begin afresh: other nodes may have pruned what it holds.
 func restore(ctx context.Context, s *daemon.Settings, options replica.Options) error {
 	options.SideBySide = parallel.For
 	refill, err := store.Restore(ctx, s.Data, s.Genesis.Network.ID, s.Bucket, func(saved *store.Store) error {
-		_, err := replica.Open(s.Genesis, saved, options)
+		r, err := replica.Open(s.Genesis, saved, options)
+		if err == nil && isAbandoned(r.Reader) {
+			s.Log.Warn("the bucket's latest save is of an abandoned branch; beginning with an empty folder, and taking only the common history from there")
+			return store.ErrUnwanted
+		}
 		return err
 	})
 	for _, damage := range refill.PassedOver {

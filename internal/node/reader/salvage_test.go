@@ -153,3 +153,37 @@ func TestVerifyFailsIfTheBucketHasLostAVolumeThatTheDiskStillHas(t *testing.T) {
 		}
 	})
 }
+
+func TestAnEmptyFolderIsNotRefilledWithAnAbandonedBranch(t *testing.T) {
+	salvageTest(t, func(a *archiving) {
+		data := a.TempDir()
+		a.save(data, 100)
+		lost := a.source
+		a.startValidator(replica.Options{CheckpointEvery: 10, KeepBodies: true, Retain: 40})
+		a.source.FollowSealed(lost)
+		kept, keptURL := a.source, a.validator
+		a.startValidator(replica.Options{CheckpointEvery: 50})
+		a.source.FollowSealed(lost)
+		a.save(data, 60)
+
+		a.source, a.validator = kept, keptURL
+		_, stop := a.start(data, true, a.validator)
+		time.Sleep(2 * shortestOffloadPause) // It has saved, and is stopped before the next save is due.
+		change := kept.ValidatorsAct(a.network.Rekey(1), a.network.Rekey(2))
+		kept.LockAt(kept.Seal(true, nil, *a.network.Wrap(change)).Seq)
+		kept.EnterEpoch()
+		a.grow(20)
+		if _, err := kept.Frame(1); !errors.Is(err, replica.ErrPruned) {
+			a.Fatalf("the seed has not pruned: %v", err)
+		}
+		time.Sleep(saveEvery / 2)
+		check(a.T, stop())
+		for range 2 { // The second time, the abandoned branch still has the most blocks.
+			data = a.TempDir()
+			a.expectAll(data)
+			if summary, err := verify.FolderWithBucket(a.Context(), a.network.Genesis, data, a.bucket, verify.Range{}); err != nil || summary.Abandoned {
+				a.Fatalf("it is on the abandoned branch: %v; %v", summary.Abandoned, err)
+			}
+		}
+	})
+}

@@ -24,6 +24,9 @@ import (
 // restoringName is the folder, in a data folder, where Restore gathers the files.
 const restoringName = "restoring"
 
+// ErrUnwanted is what a check returns to have Restore leave the folder empty. The catalogs with fewer blocks may be earlier states of the same folder.
+var ErrUnwanted = errors.New("the bucket's latest save is of no use")
+
 // A Refill says what Restore has done.
 type Refill struct {
 	// Restored is false if the folder was left as it was.
@@ -68,6 +71,8 @@ func Restore(ctx context.Context, dir string, chainID chain.Hash, from bucket.Bu
 		}
 		if refill.Restored = err == nil; refill.Restored {
 			return refill, moveData(draft, dir)
+		} else if errors.Is(err, ErrUnwanted) {
+			break
 		}
 		failure := fmt.Errorf("%s: %s", c.name.name(), nameFullDisk(err).Error()) // No caller must take it for damage to the folder.
 		if errors.Is(err, ErrUnavailable) || !errors.Is(err, ErrCorrupt) && !isWrong(err) {
