@@ -17,7 +17,11 @@ const sealPatience = 5 * time.Second
 type sealSource interface {
 	Network() *chain.Network
 	AwaitSeal(context.Context, chain.Position) (*chain.SealProof, error)
+	Status(context.Context) (api.Status, error)
 }
+
+// A lookBack is database.DB.UnsealedUpTo.
+type lookBack func(ctx context.Context, seq uint64) (_ chain.Position, found bool)
 
 // A sealWatch verifies the seals of the stream's final blocks, beside the stream. It holds the latest that it has yet to ask about.
 type sealWatch chan chain.Position
@@ -42,25 +46,46 @@ func (w sealWatch) pass(ctx context.Context, event api.Event, events chan<- api.
 	return nil
 }
 
-// run adds an event for each seal. While sealing is paused, or if the stream is of a fork's other side, it adds none.
-func (w sealWatch) run(ctx context.Context, nodes sealSource, events chan<- api.Event) error {
+// run adds an event for each seal. If the stream is of a fork's other side, it adds none.
+func (w sealWatch) run(ctx context.Context, nodes sealSource, stored lookBack, events chan<- api.Event) error {
 	for {
 		select {
 		case final := <-w:
 			if !nodes.Network().Protocol.Rules().Seals {
 				continue
 			}
-			waiting, cancel := context.WithTimeout(ctx, sealPatience)
-			_, err := nodes.AwaitSeal(waiting, final)
-			if cancel(); err != nil {
+			sealed, ok := final, isSealed(ctx, nodes, final)
+			if !ok {
+				sealed, ok = sealedBefore(ctx, nodes, stored, final)
+			}
+			if !ok {
 				continue
 			}
 			select {
-			case events <- api.Event{Type: database.EventSealed, Position: final}:
+			case events <- api.Event{Type: database.EventSealed, Position: sealed}:
 			case <-ctx.Done():
 			}
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 	}
+}
+
+func isSealed(ctx context.Context, nodes sealSource, at chain.Position) bool {
+	ctx, cancel := context.WithTimeout(ctx, sealPatience)
+	defer cancel()
+	_, err := nodes.AwaitSeal(ctx, at)
+	return err == nil
+}
+
+// sealedBefore finds the last seal before a pause, which the stream may have passed unasked. A node's status only says where to look.
+func sealedBefore(ctx context.Context, nodes sealSource, stored lookBack, final chain.Position) (chain.Position, bool) {
+	ctx, cancel := context.WithTimeout(ctx, sealPatience)
+	defer cancel()
+	status, err := nodes.Status(ctx)
+	if err != nil {
+		return chain.Position{}, false
+	}
+	at, found := stored(ctx, min(status.Sealed.Seq, final.Seq))
+	return at, found && at != final && isSealed(ctx, nodes, at)
 }

@@ -26,10 +26,31 @@ func (first sealsFrom) AwaitSeal(ctx context.Context, at chain.Position) (*chain
 	return new(chain.SealProof), ctx.Err()
 }
 
+func (sealsFrom) Status(context.Context) (api.Status, error) {
+	return api.Status{Sealed: chain.Position{Seq: 1}}, nil
+}
+
+func storesAll(_ context.Context, seq uint64) (chain.Position, bool) {
+	return chain.Position{Seq: seq}, true
+}
+
+func TestANodesStatusAloneSealsNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		watch, events := make(sealWatch, 1), make(chan api.Event)
+		go func() { _ = watch.run(t.Context(), sealsFrom(9), storesAll, events) }()
+		watch <- chain.Position{Seq: 2}
+		select {
+		case event := <-events:
+			t.Errorf("it calls %d sealed", event.Position.Seq)
+		case <-time.After(time.Minute):
+		}
+	})
+}
+
 func TestASealThatNobodyCanProveDoesNotHoldUpLaterOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		watch, events := make(sealWatch, 1), make(chan api.Event)
-		go func() { _ = watch.run(t.Context(), sealsFrom(2), events) }()
+		go func() { _ = watch.run(t.Context(), sealsFrom(2), storesAll, events) }()
 		watch <- chain.Position{Seq: 1}
 		watch <- chain.Position{Seq: 2}
 		select {

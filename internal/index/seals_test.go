@@ -1,12 +1,14 @@
 package index_test
 
 import (
+	"fmt"
 	"net/http"
 	"testing"
 	"time"
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/index"
 	"kestrel/internal/lab/memnet"
 )
 
@@ -135,4 +137,36 @@ func (f *fixture) owingASealedPayment() (*service, *receiver) {
 	must(0, f.node.Seals().Keep(f.node.Attest(sealed, f.node.Network().Supermajority())))
 	s.awaitStatus("the seal", func(status api.IndexStatus) bool { return status.AsOf.Sealed == sealed.Header.Seq })
 	return s, shop
+}
+
+func TestAnIndexThatCatchesUpWhileSealingIsPausedGetsTheLastSeal(t *testing.T) {
+	for _, scoped := range []bool{false, true} {
+		t.Run(fmt.Sprint("scoped ", scoped), func(t *testing.T) {
+			onBothDatabases(t, func(t *testing.T, f *fixture) {
+				f.inLatestProtocol()
+				finalizeMany := func() { // enough for an index of some accounts to forget empty blocks
+					for range 110 {
+						f.node.Finalize()
+					}
+				}
+				finalizeMany()
+				paid := f.node.Finalize(f.Purchase(0, 1, 1)).Header
+				last := chain.Attestation{Stage: chain.StageSeal, Header: f.node.Finalize().Header}
+				f.node.Finalize(f.Purchase(0, 1, 2))
+				finalizeMany()
+				s := f.start(func(c *index.Config) {
+					if scoped {
+						c.Scope.Accounts = []chain.Address{f.Address(1)}
+					}
+				}).catchUp()
+				time.Sleep(6 * time.Second) // It has given up on all but the newest block.
+				must(0, f.node.Seals().Keep(f.node.Attest(last, f.node.Network().Supermajority())))
+				f.node.Finalize()
+				s.awaitStatus("the seal", func(status api.IndexStatus) bool { return status.AsOf.Sealed >= paid.Seq })
+				if listed := s.list("/v1/accounts/%v/payments?level=sealed", f.Address(1)); len(listed) != 1 || listed[0].Amount != 1 {
+					t.Errorf("it calls %+v sealed", listed)
+				}
+			})
+		})
+	}
 }
