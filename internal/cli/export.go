@@ -1,10 +1,13 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"math"
+	"os"
 	"path/filepath"
 
 	"kestrel/chain"
@@ -76,6 +79,11 @@ func (c *exportCommand) Run(ctx context.Context, out io.Writer) (err error) {
 	if err := c.checkSeals(ctx, parent.Network, source, others); err != nil {
 		return exitError{err, exitDeclined}
 	}
+	if err := checkBucket(ctx, disk, folder, source); errors.Is(err, successor.ErrLoss) {
+		return exitError{fmt.Errorf("%w\nNothing was exported. Start an archive with that bucket on an empty folder, and export from there", err), exitDeclined}
+	} else if err != nil {
+		return fmt.Errorf("the bucket may hold later blocks, and cannot be read: %w\nNothing was exported. To give up what only it holds, leave out --bucket", err)
+	}
 	act, err := parent.SaveSuccessor(c.Dir, func(inheritance io.Writer) (*chain.Network, error) {
 		return source.Draft(successor.Terms{End: end.Act, Appointments: appointments, Validators: c.Validators, Nonce: newNonce()}, inheritance)
 	})
@@ -100,6 +108,37 @@ func (c *exportCommand) checkOthers(ctx context.Context, network *chain.Network,
 		}
 	}
 	return others, refusals
+}
+
+// checkBucket fails if a folder that is saved there goes on from this one, as after a restore from a backup.
+func checkBucket(ctx context.Context, disk *store.Store, folder *replica.Writer, source *successor.Source) (refusal error) {
+	if !disk.HasBucket() {
+		return nil
+	}
+	dir, err := os.MkdirTemp("", "kestrel-export-")
+	if err != nil {
+		return err
+	}
+	lock := folder.Locked().Header
+	compare := func(other *store.Store) error {
+		saved, err := folder.SavedIn(other)
+		if err != nil || saved.Locked <= lock.Seq || saved.Locked == math.MaxUint64 { // The last has locked nothing.
+			return err
+		}
+		if theirs, err := saved.Header(lock.Seq); err == nil && theirs.Hash != lock.Hash {
+			return nil // It is of another side of a fork.
+		}
+		last, err := saved.Header(saved.Locked)
+		if err == nil && source.Covers(successor.Standing{Lock: *last}) != nil {
+			return fmt.Errorf("%w: the bucket holds partial block %d, which is locked, and this folder lacks that", successor.ErrLoss, last.Seq)
+		}
+		return err
+	}
+	err = disk.VisitOthersIn(ctx, dir, false, func(other *store.Store) bool {
+		refusal = compare(other)
+		return refusal == nil
+	})
+	return cmp.Or(refusal, err)
 }
 
 // checkSeals fails unless the successor keeps all that can be sealed.

@@ -10,7 +10,10 @@ import (
 	"testing"
 
 	"kestrel/chain"
+	"kestrel/internal/lab/buckettest"
+	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/node/rpc"
+	"kestrel/internal/protocol/successor"
 	"kestrel/internal/state/genesis"
 	"kestrel/internal/state/keyfile"
 	"kestrel/internal/state/replica"
@@ -73,4 +76,29 @@ func TestCompareSortsNodesIntoSides(t *testing.T) {
 	}
 	w.expectOf([]string{"compare", "--genesis", dir, "--node", strings.Join(urls, ",")}, 0,
 		fmt.Sprintf("\n1 +%[3]s .*\n1 +%[1]s .*\n2 +%[2]s .*side 1 is that of %[3]s\n", urls[0], urls[1], urls[2]))
+}
+
+func TestAnExportKeepsTheLaterBlocksOfItsBucket(t *testing.T) {
+	network, saves := chaintest.NewNetworkIn(chain.LatestProtocol, 3, 2, 1000), new(buckettest.Fake)
+	newNode := func() *chaintest.Node {
+		node := network.NewNodeIn(t.TempDir(), replica.Options{})
+		t.Cleanup(func() { _ = node.Store.Close() })
+		node.Store.UseBucket(saves, network.Network.ID)
+		return node
+	}
+	archive, backup, level, forked := newNode(), newNode(), newNode(), newNode()
+	forked.Finalize()
+	archive.Finalize(network.Purchase(0, 1, 1))
+	backup.Follow(archive)
+	archive.Finalize(network.Purchase(0, 1, 70))
+	level.Follow(archive)
+	if err := archive.Store.Offloader(1<<30).Save(t.Context(), 2); err != nil {
+		t.Fatal(err)
+	}
+	for name, node := range map[string]*chaintest.Node{"archive": archive, "backup": backup, "level": level, "forked": forked} {
+		err := checkBucket(t.Context(), node.Store, node.Writer, successor.From(node.Writer, node.Store, 0))
+		if node == backup && !errors.Is(err, successor.ErrLoss) || node != backup && err != nil {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
 }

@@ -24,12 +24,17 @@ const visitingName = "visiting"
 // Only their databases are downloaded.
 // It belongs to one goroutine, and goes on after an error.
 func (s *Store) VisitOthers(ctx context.Context, earlier bool, visit func(*Store) (goOn bool)) error {
+	return s.VisitOthersIn(ctx, filepath.Join(filepath.Dir(s.volumes.dir), visitingName), earlier, visit)
+}
+
+// VisitOthersIn is VisitOthers for a store that may be read-only. The databases go to a folder which it removes afterwards.
+func (s *Store) VisitOthersIn(ctx context.Context, dir string, earlier bool, visit func(*Store) (goOn bool)) error {
+	defer os.RemoveAll(dir)
 	catalogs, wrong, err := s.remote.readCatalogs(ctx)
 	if err != nil {
 		return err
 	}
-	dir, superseded := filepath.Join(filepath.Dir(s.volumes.dir), visitingName), map[chain.Hash]bool{}
-	defer os.RemoveAll(dir)
+	superseded := map[chain.Hash]bool{}
 	supersede := func(by *Store) {
 		for _, sum := range by.ownCatalogs() {
 			superseded[sum] = true
