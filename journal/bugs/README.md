@@ -619,6 +619,7 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [Announcing a successor again renewed its first start](announcing-again-renews-a-first-start.md)
 - [After a cold start, a change that had taken effect was called refused](applied-change-is-called-refused-after-a-cold-start.md)
 - [An archive on its backup never got back what its bucket held](archive-on-its-backup-never-gets-its-buckets-history.md)
+- [An export from an archive's backup left out what its bucket held](archives-backup-hides-its-buckets-later-blocks.md)
 - [The audit called a true refusal wrong](audit-calls-a-true-refusal-wrong.md)
 - [The audit signed changes of keys for a version that it had guessed](audit-guesses-a-keyrings-version.md)
 - [A revocation made an earlier authorization good](authorization-for-a-version-to-come.md)
@@ -688,6 +689,7 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [An X25519 key in an HSM got an address](hsm-x25519-key-gets-an-address.md)
 - [A hung store held up recent history](hung-store-holds-up-recent-history.md)
 - [`index-drop` changed a database of another version](index-drop-ignores-the-schema.md)
+- [An index that caught up during a pause never got the last seal](index-misses-the-last-seal-before-a-pause.md)
 - [An index never saw another seal](index-never-sees-another-seal.md)
 - [An index of one part's payee summed too few of a split's refunds](index-of-one-part-sums-too-few-refunds.md)
 - [An index overstated a payment that claimed to be a refund](index-overstates-a-payment-that-claims-to-refund.md)
