@@ -2,6 +2,7 @@ package lab
 
 import (
 	"context"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -57,6 +58,7 @@ func recordAround(t *testing.T, binary string, fault func(*Lab, *doorway)) check
 	t.Parallel()
 	ctx, path := t.Context(), filepath.Join(t.TempDir(), "record")
 	l, err := Start(ctx, binary, t.TempDir(), 3, 1, Options{})
+	defer showLogsIfFailed(t, l)
 	defer func() { must(t, l.Stop()) }()
 	must(t, err)
 	var door doorway
@@ -73,6 +75,17 @@ func recordAround(t *testing.T, binary string, fault func(*Lab, *doorway)) check
 	entries, err := record.Read(path)
 	must(t, err)
 	return check.Check(entries, record.Opening(), 0, check.Crowd{})
+}
+
+func showLogsIfFailed(t *testing.T, l *Lab) {
+	if !t.Failed() {
+		return
+	}
+	for _, node := range l.all() {
+		if log, err := os.ReadFile(l.path(node, "log")); err == nil {
+			t.Logf("the log of node %d ends:\n%s", node, log[max(0, len(log)-4000):])
+		}
+	}
 }
 
 func must(t *testing.T, err error) {
