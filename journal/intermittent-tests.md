@@ -122,3 +122,18 @@ The load is the previous release's program. An interrupt makes it drop its open 
 Each shift is instead launched ahead, with the time at which the one before it ends, and the checker takes all their histories together.
 
 The three tests of several hosts gave their processes 10 to 13 s to get ready. That has [since been cured](bugs/hosts-had-a-fixed-time-to-start.md), and so has [the stopping validator's failure](bugs/stopping-node-drops-unread-sends.md).
+
+## The tests that 0.2.0 left
+
+| repeated, on three cores | runs | failed |
+|---|---|---|
+| the stopping validator's test on the real clock, 14 at once | 280 | 0 |
+| `TestEachKindOfFault/pause_readers` and `kill_proposer`, three networks at once | 48 each | 0 |
+| 373 newer tests outside the simulator, `consensus` and those of real processes, with Go's scheduler randomized | 55,850 | 0 |
+
+None ran with the race detector, and the last count includes tests that skip themselves without a server. The halt that once failed `kill_proposer` is still unexplained.
+
+**Not explained.** `TestASilentStreamIsAFindingOnlyIfItsNodeStayedInReach` failed once on a loaded machine with "lacks block 1", and no more was kept.
+We suspected its belief that each node's first connection is the one for calls. That was a fault, and connections now say what they are for. But silencing those on purpose does not give this message, since the recorder dials again.
+The message needs three minutes without that block, so we next suspected a halt after all validators are killed. In 210 such kills just after a first start, starved or amid pauses, each validator served the block again.
+With 64 nodes on three cores the test does fail, but with "did not recover": blocks become final, and a node is never current. A failure now prints the node's answer, and the ends of the logs.
