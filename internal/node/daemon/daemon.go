@@ -235,9 +235,9 @@ func (d *Daemon) Serve(ctx context.Context, role Role) error {
 	return group.Wait()
 }
 
-// missing never says that nothing is, unless the node knows where the chain ends, and has checked what it holds.
+// missing never says that nothing is, unless the node knows where the chain ends, has checked what it holds, and awaits no handovers.
 func missing(r *replica.Reader, health rpc.Health, checked bool) uint64 {
-	if kept, _ := r.Ending().Kept(); kept == nil && (!health.CaughtUp || health.Stale) || !checked {
+	if kept, _ := r.Ending().Kept(); kept == nil && (!health.CaughtUp || health.Stale) || !checked || r.Seals().Handovers.Awaited() {
 		return max(r.History.Missing(), 1)
 	}
 	return r.History.Missing()

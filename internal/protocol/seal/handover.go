@@ -8,19 +8,30 @@ import (
 	"kestrel/internal/protocol/wire"
 )
 
-// slowestOffers is how often the votes of a handover that stays incomplete are sent in the end.
-const slowestOffers = 2 * time.Second
+const (
+	// slowestOffers is how often the votes of a handover that stays incomplete are sent in the end.
+	slowestOffers = 2 * time.Second
+	// fetchPatience is how long a validator asks in vain before it takes it that no peer has a handover.
+	fetchPatience = 5 * slowestOffers
+)
 
 // A handoverState says when we next offer the incomplete handovers, and so ask for the votes that they lack.
-type handoverState struct{ offerAt, pause time.Duration }
+type handoverState struct {
+	offerAt, pause time.Duration
+	// first is the epoch of the first of them. Peers may have it until awaitedUntil.
+	first        chain.Epoch
+	awaitedUntil time.Duration
+}
 
 // handOver sets out to sign each incomplete handover that we may, and offers them to the others.
 func (s *Sealer) handOver() {
 	incomplete := s.seals.Handovers.Incomplete()
 	if len(incomplete) == 0 || s.stopped() {
 		s.handover = handoverState{offerAt: s.now + Interval}
+		s.seals.Handovers.Await(false)
 		return
 	}
+	s.followFetch(incomplete[0].Epoch)
 	for _, h := range incomplete {
 		if a, signers, err := s.network.HandoverTo(h.Epoch); err == nil && s.memory.sure && h.Epoch > s.memory.note.Abstains && s.mayHandOver(a) && !s.awaitsDisk(a) {
 			if seat, _, ok := s.signerIn(signers); ok && !h.Has(seat) {
@@ -33,6 +44,19 @@ func (s *Sealer) handOver() {
 		h.offerAt = s.now + h.pause
 		s.broadcast(wire.Reliable, (&handovers{list: incomplete, asks: true}).encode())
 	}
+}
+
+// followFetch takes the first epoch whose handover is incomplete. An empty disk must fetch all earlier ones, which retired keys cannot sign again.
+func (s *Sealer) followFetch(first chain.Epoch) {
+	h := &s.handover
+	if first != h.first || !s.own.CaughtUp {
+		h.awaitedUntil = s.now + fetchPatience
+	}
+	if first != h.first && h.first != 0 {
+		h.pause, h.offerAt = 0, min(h.offerAt, s.now+Interval)
+	}
+	h.first = first
+	s.seals.Handovers.Await(first < s.network.Epoch && s.now < h.awaitedUntil)
 }
 
 // mayHandOver reports whether all that we have ever pledged in an epoch comes before its end.

@@ -264,3 +264,31 @@ func FuzzSealer(f *testing.F) {
 		}
 	})
 }
+
+func TestAnEmptyDiskFetchesAllHandoversAndSaysSoMeanwhile(t *testing.T) {
+	for _, kept := range []bool{true, false} {
+		b := newTable(t)
+		m, holder := b.members[0], b.members[1]
+		for range 80 {
+			b.chain.ChangeValidators(b.Rekey(3))
+		}
+		holder.Follow(b.chain)
+		for epoch := chain.Epoch(1); kept && epoch <= 80; epoch++ {
+			if err := holder.Seals().Handovers.Take(b.chain.Handover(epoch, 4)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		b.members[2].down, b.members[3].down = true, true
+		m.Follow(b.chain)
+		if m.step(); !m.Seals().Handovers.Awaited() {
+			t.Error("it lacks the handovers, and does not say so")
+		}
+		if b.run(); kept && m.Seals().Handovers.Lacking() != nil {
+			t.Errorf("after %v it lacks the handover to epoch %d", b.now, m.Seals().Handovers.Lacking().Epoch)
+		}
+		b.run()
+		if b.run(); m.Seals().Handovers.Awaited() {
+			t.Errorf("a peer has kept them: %t, and it still awaits them", kept)
+		}
+	}
+}

@@ -22,7 +22,14 @@ type Handovers struct {
 	byEpoch atomic.Pointer[map[chain.Epoch]*chain.Handover]
 	descent atomic.Pointer[descent]
 	sought  atomic.Pointer[chain.Ballot]
+	awaited atomic.Bool
 }
+
+// Await says whether other validators may yet give handovers of earlier epochs.
+func (hs *Handovers) Await(awaited bool) { hs.awaited.Store(awaited) }
+
+// Awaited returns what Await was last given.
+func (hs *Handovers) Awaited() bool { return hs.awaited.Load() }
 
 // A descent says that the base of an epoch descends from one of the node's locks.
 type descent struct {
