@@ -43,3 +43,6 @@ We bisected the 786 commits between the two records.
 
 In the four such runs among the first 60 seeds, the refusal came 2.0 to 2.3 s after the links had recovered. In the three that we read, the lanes were only then dropping their limits.
 ceffc438 refuses a purchase with under a second to live while the lane still remembers an overload, and the simulator's own wallets send such purchases. Without that rule, c80168d2 has 29 such runs. The rise from 13 to 28 was not traced.
+
+The later [cures for drops in an overload](tracing-overload-drops.md) had no part in it. `kestrel sim --weather shrink --seeds 500 --failures 500` lists the same counts at 64c66e6e and at c0cc41ff: 65 misses, of which 43 are needless refusals and 14 late verdicts.
+So it does at c0cc41ff without the proposer's wider wait, or without its rule against skipping a slot.

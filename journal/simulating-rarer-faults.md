@@ -29,7 +29,7 @@ About 30,000 fresh seeds of 30 weathers ran between 64c66e6e and c80168d2. None 
 | `storm-changes`; `storm-growth-clocks` | 9100148; 1247, 1465, 2082 | New: [chain time steps back](bugs/known-clock-steps-back-after-a-cold-start.md). |
 | `storm-moved-majority` | 9100516 | Known: a needed validator was cut off just after it had rejoined, and missed a change. |
 | `storm-seals` | 9100209, 9300945 | Known: a newcomer that first starts after its act does not seal beside a dead validator. |
-| `storm-seals` | 9300103 | A peer that had just crashed said that a needed validator had been replaced. That one had lost its disk and rejoined earlier. No backup was involved, unlike in the known issue. Not traced further. |
+| `storm-seals` | 9300103 | New: [a witness that has restarted believes a late status](bugs/known-late-status-after-a-witness-restarts.md). |
 | `storm-restart-seats`; `storm-restart-losses` | 9300960; 9300904, 9300984, 9400008 | New: [only the lost disks had the restart's base](bugs/known-restart-loses-its-base.md). |
 | `storm-changes` | 9100425 | A cold start and a change of validators took all but the end of the 12 s allowed. A read node was one partial block short. |
 | `hot-lane-large` | 9200032, 9200121 | Known: shoppers get under their share beside a bulk payer. |

@@ -850,6 +850,8 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [A removed validator's handovers got stuck after many epochs](removed-validator-stalls-after-many-epochs.md)
 - [A fork halted only the side that had been restarted](fork-with-a-restart-halts-only-one-side.md)
 - [A validator's votes vouch for a new host, although it has noted a rival](known-votes-vouch-despite-a-noted-rival.md)
+- [Replacing all disks in turn lost old handovers](replacing-disks-in-turn-loses-handovers.md)
+- [A witness that has restarted believes a late status of an ended process](known-late-status-after-a-witness-restarts.md)
 - [A restored endpoint missed a successor's first payments](restored-endpoint-misses-a-successors-payments.md)
 - [After a restart, `resume` went on without the only validator that had the final payments](resume-after-a-restart-skips-the-new-keys.md)
 - [`resume` undid a payment of the last second before an outage](resume-forgets-the-last-second.md)

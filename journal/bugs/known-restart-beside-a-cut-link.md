@@ -13,6 +13,8 @@ If one end restarts, nothing is final until the link heals or a fourth validator
 Unless the one in the middle happened to hear that machine, it answers just as it does here. To accept that answer is to believe a disk that may be old.
 The far end could be a witness if the middle passed on its statuses and receipts. That would be safe only if they were signed, and is a new part of the protocol. It has not been tried.
 
+**Attempt.** We let a proven disk do with one witness fewer, if those that it hears have rejoined. That ended this halt. But `TestOneMovedDiskIsNoWitnessForAnother` and `TestAnEmptyDiskBelievesAWitnessThatAPeerHasMoved` then each locked two partial blocks at one seq.
+
 **Also seen.** Killing two of five and cutting such a link at the same moment once gave verdicts of 1.6 s. Two more runs gave 1.4 and 1.0 s.
 
-**Test.** The script, which is expected to fail.
+**Test.** `TestKnownIssueAValidatorThatRestartsBehindACutLinkCannotRejoin` in `internal/protocol/consensus`, which is expected to fail.

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -124,4 +125,19 @@ func TestKnownIssueARestartIsStrandedIfAKeptKeyIsLostBeforeItsFirstBlock(t *test
 	}
 	c.attended = true
 	c.expectKnownHalt(kept[0])
+	advice := kept[0].View().Wait.Describe(kept[0].Replica.Network())
+	c.expect(strings.Contains(advice, "cannot go on under its id"), "it advises what cannot be drafted: %s", advice)
+}
+
+// Hosts that have gone back to images would hold and hear the same.
+func TestKnownIssueSoundDisksWaitForAnOrderAfterMostHostsReboot(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5)
+	c.expectProgress()
+	for _, n := range c.nodes[:3] {
+		c.restart(n)
+	}
+	c.expectKnownHalt(c.nodes[0])
+	c.attended = true
+	c.expectProgress()
 }

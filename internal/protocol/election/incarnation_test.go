@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"kestrel/chain"
+	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/protocol/chainlog"
 )
 
@@ -31,6 +32,19 @@ func TestALateStatusOfAnEndedProcessDoesNotSupersedeItsSuccessor(t *testing.T) {
 	if latest, _ := e.log.Sighted(1); latest != present {
 		t.Errorf("it takes %+v for the latest", latest)
 	}
+}
+
+func TestKnownIssueAWitnessThatRestartedBelievesALateStatusOfAnEndedProcess(t *testing.T) {
+	t.Parallel()
+	e, present := onEmptyDisk(t), chainlog.Incarnation{ID: 2, Since: 30}
+	e.log.NoteSighting(1, present) // as its disk has it
+	e.log.Commit()
+	ticket, _, _ := e.log.Unsynced()
+	e.log.Synced(ticket)
+	e.detector.Peers[1].Live = false
+	e.noteIncarnation(1, &State{Incarnation: chainlog.Incarnation{ID: 1}})
+	latest, _ := e.log.Sighted(1)
+	knownissue.Expect(t, "it takes the earlier incarnation for the latest", latest != present)
 }
 
 func TestADiskStopsCountingAsProvenBeforeThatIsSynced(t *testing.T) {

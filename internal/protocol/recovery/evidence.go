@@ -116,7 +116,7 @@ func (e Evidence) Decide(own chainlog.Trust) Wait {
 // coldStart returns what stands between these witnesses and the third testimony.
 func (e Evidence) coldStart() Wait {
 	wait := Wait{
-		Absent: e.awaited(), NoChain: !e.knowsOfChain(), LongestLog: e.longestLog().Head,
+		Absent: e.awaited(), NoChain: !e.knowsOfChain(), Restarting: e.Network.Restarted() && !e.hasLocked(), LongestLog: e.longestLog().Head,
 		Unsure: e.list(func(w Witness) bool { return w.Trust < chainlog.DiskProven }), Empty: e.lostDisks(),
 	}
 	wait.Forgetful = e.list(func(w Witness) bool { return w.OnceLocked > wait.LongestLog })

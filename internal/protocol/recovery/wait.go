@@ -47,6 +47,8 @@ type Wait struct {
 	LongestLog uint64
 	// NoChain says that no witness knows of any block.
 	NoChain bool
+	// Restarting says that no witness knows of a block since a restart of the chain. Until then no other restart can follow.
+	Restarting bool
 }
 
 // Waiting reports whether anything keeps the validator from voting.
@@ -80,7 +82,7 @@ func (w Wait) describeReason(network *chain.Network) string {
 			network.Members()-len(w.Absent), network.Members(), network.Quorum(), List(w.Absent), lostHost)
 	case w.Because == WitnessesAbsent:
 		return fmt.Sprintf("waiting for validators [%s], which may hold final blocks that nobody in touch remembers: validators [%s] cannot show that their disks are current. "+
-			"Bring them back, or reach the present validators if those have been changed since. %s. If a key is gone too, remove that validator: see 'A key is lost' in docs/recovery.md", List(w.Absent), List(w.Unsure), lostHost)
+			"Bring them back, or reach the present validators if those have been changed since. %s. If a key is gone too, %s: see 'A key is lost' in docs/recovery.md", List(w.Absent), List(w.Unsure), lostHost, w.adviseOnLostKey())
 	case w.Because == DisksLost, w.Because == BlocksLost:
 		return w.describeLoss()
 	case w.Because == ChangeUnderWay:
@@ -92,6 +94,13 @@ func (w Wait) describeReason(network *chain.Network) string {
 	}
 	return fmt.Sprintf("this is a cold start: all validators are in touch, but validators [%s] cannot show that their disks are current. "+
 		"Run 'kestrel resume --epoch N --at-least SEQ' at one validator. Take N from the operators' own record of the last change of validators, and not from a node", List(w.Unsure))
+}
+
+func (w Wait) adviseOnLostKey() string {
+	if w.Restarting {
+		return "the chain cannot go on under its id, since its last restart has no block yet"
+	}
+	return "remove that validator"
 }
 
 func (w Wait) describeLoss() string {
