@@ -37,6 +37,7 @@ func (f *holdFlags) run(ctx context.Context, out io.Writer, call holdCall) error
 	return f.withSigner(ctx, f.Key, &f.clientFlags, f.Timeout, func(ctx context.Context, c *client.Client, key client.Signer) error {
 		// The exit code speaks of the money, so a failure to print must not change it.
 		receipt, err := call(ctx, c, key, index)
+		ofIndex, _ := errors.AsType[*api.IndexError](err)
 		switch closed, _ := errors.AsType[*client.HoldClosedError](err); {
 		case err == nil:
 			_ = show(out, f.JSON, receipt, describeStep(&receipt, c.Network().Currency))
@@ -46,6 +47,8 @@ func (f *holdFlags) run(ctx context.Context, out io.Writer, call holdCall) error
 			return exitError{f.suggestFrom(err), exitUsage}
 		case closed != nil && closed.Status == nil:
 			return exitError{fmt.Errorf("%w\nAn earlier run may have done this: run it again with an --index that holds the account", err), exitUndecided}
+		case ofIndex != nil && ofIndex.Reason == api.IndexForbidden:
+			return exitError{fmt.Errorf("%w\nAn earlier run may have done this: run it again with an --index-token-file for the account", err), exitUndecided}
 		case errors.Is(err, client.ErrHoldClosed):
 			return exitError{err, exitDeclined}
 		default:

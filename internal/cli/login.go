@@ -95,7 +95,7 @@ func explainForbidden(err error) error {
 	if !client.IsForbidden(err) || errors.Is(err, client.ErrUnreachable) {
 		return err
 	}
-	return fmt.Errorf("%w\nAn account can be read with one of its keys, as --read-key, or with a token for it. All else needs a token without limits", err)
+	return fmt.Errorf("%w\nAn account can be read with one of its keys, as --read-key, or with a token for it. A key that has a list of payees cannot read. All else needs a token without limits", err)
 }
 
 type tokenLoginCommand struct {

@@ -113,3 +113,14 @@ func TestAProvisionalReleaseAllowsNoNewRequest(t *testing.T) {
 	defer hasty.Close()
 	s.expect("paid --level provisional --index "+hasty.URL+" "+uri, exitUndecided, `^Held`)
 }
+
+func TestARepeatedCaptureIsNotCalledDeniedIfItsKeyMayNotReadTheIndex(t *testing.T) {
+	s := newShop(t)
+	private := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		http.Error(w, `{"error":{"reason":"forbidden"}}`, http.StatusForbidden)
+	}))
+	defer private.Close()
+	capture := "capture --key TILL NODE --index " + private.URL + " " + s.sell("--amount 70 --hold 24h").ID.String()
+	s.expect(capture, 0, `^Captured `)
+	s.expect(capture, exitUndecided, `^$`)
+}
