@@ -9,10 +9,32 @@ import (
 	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/lab/rpctest"
 	"kestrel/internal/node/rpc"
 )
+
+// crashIn ends a call as it sends. Its payment executes only as the next is sent, and all later ones meet the fate.
+func (f *fixture) crashIn(call func(context.Context), fate rpctest.Interceptor) {
+	ctx, crash := context.WithCancel(f.ctx)
+	defer crash()
+	heldUp := make(chan *chain.Payment, 1)
+	f.Nodes[0].Intercept(func(p *chain.Payment, r reply) {
+		heldUp <- p
+		crash()
+		rpctest.Lose(p, r)
+	})
+	call(ctx)
+	f.Nodes[0].Intercept(func(p *chain.Payment, r reply) {
+		select {
+		case first := <-heldUp:
+			f.Accept(first, func(api.Acceptance, *api.Error) {})
+		default:
+		}
+		fate(p, r)
+	})
+}
 
 func TestARepeatedCaptureGetsTheFirstReceiptWhateverBecomesOfItsOwnAttempt(t *testing.T) {
 	for name, fate := range map[string]rpctest.Interceptor{
@@ -24,23 +46,7 @@ func TestARepeatedCaptureGetsTheFirstReceiptWhateverBecomesOfItsOwnAttempt(t *te
 		memnet.Run(t, name, func(t *testing.T) {
 			f := startForgetful(t, 1000, rpc.Limits{})
 			step := client.Capture{Hold: f.placeHold(), Amount: 40, KeepOpen: true, Reference: "night 1"}
-			ctx, crash := context.WithCancel(f.ctx)
-			defer crash()
-			heldUp := make(chan *chain.Payment, 1)
-			f.Nodes[0].Intercept(func(p *chain.Payment, r reply) {
-				heldUp <- p
-				crash()
-				rpctest.Lose(p, r)
-			})
-			_, _ = f.Capture(ctx, f.AccountKeys[1], nil, step, chain.Final)
-			f.Nodes[0].Intercept(func(p *chain.Payment, r reply) {
-				select {
-				case first := <-heldUp:
-					f.Accept(first, func(api.Acceptance, *api.Error) {})
-				default:
-				}
-				fate(p, r)
-			})
+			f.crashIn(func(ctx context.Context) { _, _ = f.Capture(ctx, f.AccountKeys[1], nil, step, chain.Final) }, fate)
 			receipt, err := f.anotherClient().Capture(f.ctx, f.AccountKeys[1], nil, step, chain.Final)
 			must(t, err)
 			equal(t, receipt.Amount, 40)
@@ -62,5 +68,21 @@ func TestAnExpiredAttemptLeavesACaptureOrAChangeOfKeysUndecided(t *testing.T) {
 				t.Errorf("got %v", err)
 			}
 		}
+	})
+}
+
+func TestKnownIssueAChangeOfKeysIsOvertakenByItsOwnFirstCall(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := startForgetful(t, 1000, rpc.Limits{})
+		var last error
+		authorize := func(ctx context.Context) {
+			_, last = f.AuthorizeKey(ctx, f.AccountKeys[0], f.Address(2), chain.Grant{Rights: chain.MayPay}, chain.Final)
+		}
+		f.crashIn(authorize, f.Accept)
+		authorize(f.ctx)
+		keys, err := f.Keys(f.ctx, f.Address(0), chain.Final)
+		must(t, err)
+		_, listed := keys.Find(f.Address(2))
+		knownissue.Expect(t, "the repeat is denied, although the key is listed", listed && errors.Is(last, chain.KeysChanged))
 	})
 }

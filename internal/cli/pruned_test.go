@@ -1,11 +1,15 @@
 package cli
 
 import (
+	"context"
+	"errors"
+	"io"
 	"testing"
 
 	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/node/rpc"
 	"kestrel/internal/state/replica"
 )
@@ -48,4 +52,22 @@ func TestAnIndexSaysWhatBecameOfAPrunedPurchase(t *testing.T) {
 		}
 		whole.expect("pay --key "+w.key+" --purchase "+path+flags+" --json", code, `"outcome"`)
 	}
+}
+
+func TestKnownIssueADeadNodeKeepsACommandFromAskingTheIndex(t *testing.T) {
+	w := newWallet(t)
+	node, paid := w.Nodes[0], w.Purchase(0, 1, 5)
+	node.Finalize(paid)
+	for range 300 {
+		node.Finalize()
+	}
+	forgetful := w.NewNode(replica.Options{Retain: 2, CheckpointEvery: 2})
+	forgetful.Follow(node.Node)
+	s, dead := w.shop("--database KEY.db"), w.Serve(w.NewNode(replica.Options{}), rpc.Limits{})
+	s.awaitFinal(node.Tips().Final.Seq)
+	dead.Stop()
+	receipt := []string{"receipt", w.ID(paid).String(), "--index", s.index.URL, "--node", w.Serve(forgetful, rpc.Limits{}).URL}
+	w.expectOf(receipt, 0, "the index's word")
+	err := run(t.Context(), append(receipt, "--node", dead.URL, "--timeout", "3s"), io.Discard)
+	knownissue.Expect(t, "it times out", errors.Is(err, context.DeadlineExceeded))
 }

@@ -6,10 +6,12 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os"
 	"regexp"
 	"testing"
 
 	"kestrel/client"
+	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/state/keyfile"
 )
 
@@ -123,4 +125,13 @@ func TestARepeatedCaptureIsNotCalledDeniedIfItsKeyMayNotReadTheIndex(t *testing.
 	capture := "capture --key TILL NODE --index " + private.URL + " " + s.sell("--amount 70 --hold 24h").ID.String()
 	s.expect(capture, 0, `^Captured `)
 	s.expect(capture, exitUndecided, `^$`)
+}
+
+func TestKnownIssueAKeyWithPayeesCannotRefundAtAPrivateIndex(t *testing.T) {
+	s := newShop(t)
+	s.expect("key authorize "+s.key+" --key TILL NODE --may refund --to "+s.Address(0).String(), 0, "")
+	private := s.shop("--database KEY.private.db --open-to payers --access " + os.DevNull)
+	sale := private.sell("--amount 5")
+	err := run(t.Context(), s.args("refund --all --key KEY --from SHOP --timeout 2m --index "+private.index.URL+" "+sale.ID.String()), io.Discard)
+	knownissue.Expect(t, "the index refuses the key", isKeyRefused(err))
 }

@@ -49,7 +49,7 @@ func (w *wallet) shop(flags string) *shop {
 	if err != nil {
 		t.Fatal(err)
 	}
-	s := &shop{wallet: w, index: &client.Index{URL: "http://" + addresses[0]}}
+	s := &shop{wallet: w, index: &client.Index{URL: "http://" + addresses[0], Keys: []client.Signer{w.AccountKeys[1]}}}
 	s.words = strings.NewReplacer("TILL", w.key+".shop", "NODE", "--node="+w.Nodes[0].URL, "INDEX", "--index="+s.index.URL,
 		"TOKEN", "--index-token-file="+w.key+".token")
 	stopped := make(chan error, 1)
