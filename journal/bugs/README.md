@@ -702,6 +702,7 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [A key that is lost during a restart ends the chain](key-lost-in-a-restart-ends-the-chain.md)
 - [A key outlived the stolen key that had added it](key-outlives-the-key-that-added-it.md)
 - [Chain time stepped back after a cold start](known-clock-steps-back-after-a-cold-start.md)
+- [A dead node keeps a command from asking the index](known-dead-node-hides-the-index.md)
 - [Verdicts are late when all uplinks shrink to 0.4 Mbit/s](known-full-links-late-verdicts.md)
 - [An index that was upgraded late lacked signers and reasons](known-late-index-lacks-signers-and-reasons.md)
 - [An Ethereum library times out, and its transfer then executes](known-library-times-out-before-its-transfer.md)

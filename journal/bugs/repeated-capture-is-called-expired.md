@@ -1,5 +1,7 @@
 # A repeated capture was called expired, although it had been made
 
+**Partly open:** see [the known issues](../../docs/known-issues.md#clients).
+
 **Found by** an independent test of the clients.
 
 **How it showed.** A till sent a capture and died. Its repeat read the hold just before that executed, and then its link stalled for 13 s. It was told that the capture had expired, and that paying afresh was safe.
