@@ -65,7 +65,7 @@ var (
 // What it signs rests on the proven receipts of the hold and its steps, or on its proven record. Where neither is to be had, that takes the word of two nodes.
 // A client's only node must be seconded by the index, wherever a false record could change what is paid.
 //
-// Any other error is one of the two above, [ErrNotSealed], or one of [Client.Pay]'s. It is never [ErrExpired], since another call's attempt may be on its way.
+// Any other error is one of the two above, [ErrNotSealed], or one of [Client.Pay]'s. It is never [ErrExpired], and a decline is Unsettled, since another call's attempt may be on its way.
 func (c *Client) Capture(ctx context.Context, key Signer, index *Index, capture Capture, level chain.Level) (Receipt, error) {
 	if err := capture.check(); err != nil {
 		return Receipt{}, fmt.Errorf("%w: %w", ErrCaptureRefused, err)
@@ -326,6 +326,7 @@ func (c *capturer) pay(ctx context.Context, hold *chain.Hold) (Receipt, error) {
 	decline, declined := errors.AsType[*DeclinedError](err)
 	if declined {
 		c.client.known.saw(chain.Final, decline.Receipt.Seq)
+		decline.Unsettled = true
 	}
 	switch {
 	case declined && (decline.Receipt.Reason == chain.HoldClosed || decline.Receipt.Reason == chain.CaptureMismatch):

@@ -429,3 +429,19 @@ func TestOneNodeCannotGiveAnEarlierRowAFalseID(t *testing.T) {
 		equal(t, pay(), client.RowResult{State: client.RowAlreadyPaid})
 	})
 }
+
+func TestTheIDsOfManyEarlierRowsAreNotWorthAProofEach(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f, checks := startForgetful(t, 1000, rpc.Limits{}), 0
+		payout := client.Payout{ID: "May", Rows: slices.Repeat(payroll().Rows[:1], 300), OnCheck: func() { checks++ }}
+		_, err := f.payOut(payout)
+		must(t, err)
+		cord := rpctest.NewCord(f.ctx, f.net, f.Nodes[0].URL)
+		f.connectTo(f.Nodes[0].URL, cord.URL)
+		cord.Cut()
+		results, err := f.PayOut(f.ctx, f.AccountKeys[0], payout)
+		must(t, err)
+		equal(t, checks, 0)
+		equal(t, results[0], client.RowResult{State: client.RowAlreadyPaid})
+	})
+}

@@ -62,7 +62,11 @@ func (r *payoutRun) proveIDs(ctx context.Context) {
 	for _, i := range r.unproven() {
 		r.proven[i] = r.results[i].State == RowPaid
 	}
-	_ = r.proveEach(ctx) // The rows are paid all the same.
+	if others := r.unproven(); len(others) > mostRowsProven {
+		_ = r.confirmByRecords(ctx, others) // The rows are paid all the same.
+	} else {
+		_ = r.proveEach(ctx)
+	}
 	for _, i := range r.unproven() {
 		r.results[i].ID = chain.ID{}
 	}

@@ -8,6 +8,7 @@
 
 **Fix.** The rows of other runs are then checked as in a dry run: by their receipts, or by two nodes. An id that is not confirmed is left out. The payout still succeeds, since its rows are proven to be paid.
 
-**Cost.** An unchanged payout that is run again takes as long over its earlier rows as [a dry run](a-changed-payout-proved-every-row.md). If they are pruned, and only one of several nodes answers, they have no ids.
+**Cost.** An unchanged payout that is run again takes as long over its earlier rows as [a dry run](a-changed-payout-proved-every-row.md). If they are pruned or over 256, and only one of several nodes answers, they have no ids.
+At first so many got a proof each. An independent test found that 5,000 then took 72 s in place of one.
 
-**Test.** `TestOneNodeCannotGiveAnEarlierRowAFalseID`, and its like in the SDK.
+**Test.** `TestOneNodeCannotGiveAnEarlierRowAFalseID` and `TestTheIDsOfManyEarlierRowsAreNotWorthAProofEach`, and their like in the SDK.

@@ -10,8 +10,9 @@ Steps, releases and changes of keys did the same.
 **Cause.** Each call signs its own purchase, and passed that one's expiry on. It is [an earlier mistake](an-attempt-was-taken-for-its-request.md) again.
 
 **Fix.** A capture reads the hold again after any no. If no other call has made it, a decline or denial stands, and an expired attempt is signed afresh. After three expiries the call is undecided, since another's attempt may still be on its way.
+For that reason a decline is never safe to pay afresh: a second test lifted a freeze just after one, and the first call's attempt took the money.
 A change of keys that expires is undecided at once: signing it afresh could undo a later one. One that its own earlier call overtakes still gets `keys_changed`, which tells the caller to read the keys.
 
 **Cost.** A declined or denied capture takes 100 ms longer, and reads the hold once more. A change of keys that has truly expired exits with 5, and not 4.
 
-**Test.** `TestARepeatedCaptureGetsTheFirstReceiptWhateverBecomesOfItsOwnAttempt` and `TestAnExpiredAttemptLeavesACaptureOrAChangeOfKeysUndecided`, and their like in the SDK.
+**Test.** `TestADeclinedCaptureIsNotSafeToPayAfresh`, `TestARepeatedCaptureGetsTheFirstReceiptWhateverBecomesOfItsOwnAttempt` and `TestAnExpiredAttemptLeavesACaptureOrAChangeOfKeysUndecided`, and their like in the SDK.

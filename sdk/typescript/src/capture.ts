@@ -234,6 +234,7 @@ export class Capturer {
     try {
       return await this.client.pay(this.key, this.#terms(hold, now), this.#at(this.level));
     } catch (error) {
+      if (error instanceof DeclinedError) error.unsettled = true; // Another call's attempt may be on its way.
       if (error instanceof DeclinedError && ["hold_closed", "capture_mismatch"].includes(error.reason))
         this.#leastSteps = Math.max(this.#leastSteps, hold.captures.length + 1);
       else if (error instanceof DeclinedError || error instanceof DeniedError) this.#no = error;

@@ -175,7 +175,7 @@ export class DeclinedError extends KestrelError {
   override name = "DeclinedError";
   readonly reason: Reason;
   /**
-   * This was one attempt at a request, and another that an earlier call left undecided could still pay that.
+   * This was one attempt at a request or a capture, and another that an earlier call left undecided could still pay that.
    * The payer may try the request again, but should not pay in another way yet.
    */
   unsettled = false;

@@ -469,7 +469,9 @@ export class PayoutRun {
   /** Follows the proof of all rows at once, which does not say by which purchases other runs paid. It drops the ids that it cannot confirm. */
   async #proveIds(): Promise<void> {
     for (const row of this.#unproven()) row.proven = row.result.state === "paid";
-    await this.#proveEach().catch(() => {}); // The rows are paid all the same.
+    const others = this.#unproven();
+    const proving = others.length > MOST_ROWS_PROVEN ? this.#confirmByRecords(others) : this.#proveEach();
+    await proving.catch(() => {}); // The rows are paid all the same.
     for (const row of this.#unproven()) row.result = { state: "already_paid" };
   }
 

@@ -180,4 +180,5 @@ test("a repeated capture gets the first receipt, whatever becomes of its own att
     assert.equal(await leaving({ ...untouched, held: "60", captures }), made);
     await assert.rejects(leaving(untouched), no instanceof sdk.ExpiredError ? sdk.UndecidedError : no);
   }
+  assert.ok(!sdk.safeToPayAfresh(decline));
 });

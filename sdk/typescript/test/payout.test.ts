@@ -208,3 +208,13 @@ test("one node cannot give an earlier row a false id", async () => {
   assert.match((await payOut(unchanged))[0]!.id!, /^0x/);
   assert.deepEqual(await payOut({ ...unchanged, prove: refuse("expired") }), [{ state: "already_paid" }]);
 });
+
+test("the ids of many earlier rows are not worth a proof each", async () => {
+  const payout = { id: "May", rows: Array(300).fill({ payee, amount: 5n }) };
+  const { rows } = new PayoutRun({} as any, {} as any, key, payout, {});
+  const value = toHex(join(u32(2e9), u32(300), u64(1500), await listOf(key, rows)));
+  const records = async () => ({ records: [{ value }] });
+  const unchanged = { rows: anyRows, records, provenRecord: records };
+  assert.deepEqual((await payOut(unchanged, {}, 300))[0], { state: "already_paid" });
+  assert.match((await payOut({ ...unchanged, agreedRows: anyRows }, {}, 300))[0]!.id!, /^0x/);
+});
