@@ -8,6 +8,7 @@
 
 **Fix.** An archive saves as soon as it finds itself abandoned. A refill that meets such a save leaves the folder empty, since the catalogs after it may be earlier states of the same branch.
 The archive then follows its seeds, and takes the history that they have pruned from those catalogs, block by block.
+If they have pruned beyond the fork, it searches for the last block that both sides share. The first fix offered only the false tip, and so got nothing.
 
 **Limit.** If both sides halt, neither is abandoned, and either may be the one that an archive of the ended chain is meant to serve. A refill then still takes the longer. The manual says to start from the exported folder again.
 

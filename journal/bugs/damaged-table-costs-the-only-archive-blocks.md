@@ -15,9 +15,12 @@ What is found is verified like a seed's answer, so the search can only fail to f
 | read a table's blocks without its footer | A damaged block's rows would still be lost. |
 | execute the signed payments again | It needs the ledger as it was, and gives no certificates. |
 
-**What is left.** The search needs the block above, so it finds nothing just under a hole that no node can fill. It finds no receipts whose signed payments are pruned, and looks only 128 MiB to each side.
-A row that a crash kept from moving to a volume lies in the table itself, and is lost with it. `TestKnownIssueALostTableHidesBlocksUnderAHole` shows the first of these.
+An independent test found two faults in the first version. It needed the block above, so it found nothing under a hole: it now also probes for signed headers by their seqs.
+And it took a found sub-block whose signature was damaged, which spoilt the answer with the blocks around it: it now checks that signature.
+
+**What is left.** Up to about a megabyte of rows that a crash kept from moving to a volume lie in the table itself, and are lost with it, as `TestKnownIssueALostTableCostsTheBlocksFromBeforeACrash` shows.
+The search finds no receipts whose signed payments are pruned or damaged, and looks only 128 MiB to each side, or 16 MiB under a hole.
 
 **Cost.** None on a payment's path. Without a sound database, each partial block that has no certificate costs a search through 2 MiB.
 
-**Test.** `TestADamagedTableCostsTheOnlyArchiveNoBlock` in `internal/node/reader`. The sweep of all files had missed this, since its seed kept the history.
+**Test.** `TestADamagedTableCostsTheOnlyArchiveNoBlock`, `TestALostTableHidesNoBlocksUnderAHole` and `TestAFoundBodyWithADamagedSignatureCostsNoOtherBlock` in `internal/node/reader`. The sweep of all files had missed this, since its seed kept the history.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"time"
 
+	"kestrel/chain"
 	"kestrel/internal/state/replica"
 	"kestrel/internal/state/store"
 )
@@ -67,7 +68,7 @@ func (b *Backfill) salvage(ctx context.Context, pace *pacer, gapLeft bool) {
 	fetchFrom := func(place string) func(*store.Store) bool {
 		return func(other *store.Store) bool {
 			if blocks, err := b.Replica.SavedIn(other); err == nil {
-				from := savedSource{place, shelf{store: other, blocks: blocks}, blocks}
+				from := savedSource{place: place, shelf: shelf{store: other, blocks: blocks}, SavedBlocks: blocks}
 				if place == setAside {
 					from.shelf.find = blocks.FindRest
 				}
@@ -101,6 +102,8 @@ type savedSource struct {
 	place string
 	shelf shelf
 	*replica.SavedBlocks
+	// ours is Backfill.hashWithin, while a gap is being split.
+	ours func(seq uint64) (_ chain.Hash, known bool)
 }
 
 func (savedSource) count() int { return 1 }
@@ -118,23 +121,41 @@ func (s savedSource) ask(_ context.Context, w *want) (source any, answer []byte)
 	return s.place, answer
 }
 
-// searchOlder is shelf.answerOlder, but also gets past a long run of damage. It leaps down until it lands on a sound block, and then looks for the edge.
+// searchOlder is shelf.answerOlder, but also gets past a long run of damage, or another side of a fork. It leaps down until it lands on a sound block, and then looks for the edge.
 func (s savedSource) searchOlder(atMost uint64) []byte {
 	none := beginAnswer(0)
-	best, low, high := s.shelf.answerOlder(atMost), atMost, atMost
-	for leap := uint64(maxPieces); bytes.Equal(best, none) && low > maxPieces && !s.OutOfReach; leap *= 2 {
+	best, low, high := s.answerOlder(atMost), atMost, atMost
+	for leap := uint64(maxPieces); bytes.Equal(best, none) && low > 1 && !s.OutOfReach; leap *= 2 {
 		low, high = low-min(leap, low/2), low
-		best = s.shelf.answerOlder(low)
+		best = s.answerOlder(low)
 	}
-	for high-low > maxPieces/2 && !s.OutOfReach {
+	for low = seqOf(best); low > 0 && high-low > 1 && !s.OutOfReach; {
 		middle := low + (high-low)/2
-		if answer := s.shelf.answerOlder(middle); bytes.Equal(answer, none) {
-			high = middle
+		answer := s.answerOlder(middle)
+		if seqOf(answer) > seqOf(best) {
+			best = answer
+		}
+		if seqOf(answer) > 0 && middle-seqOf(answer) < chain.PartialsPerBlock {
+			low = middle
 		} else {
-			best, low = answer, middle
+			high = middle
 		}
 	}
 	return best
+}
+
+func seqOf(answer []byte) uint64 { return chain.NewDecoder(answer[1:]).Uint64() }
+
+// answerOlder is one step of that.
+func (s savedSource) answerOlder(atMost uint64) []byte {
+	s.FindBlockEnd(atMost)
+	answer := s.shelf.answerOlder(atMost)
+	if header, err := s.Header(seqOf(answer)); err == nil && header.Seq > 0 {
+		if hash, known := s.ours(header.Seq); known && hash != header.Hash {
+			return beginAnswer(0)
+		}
+	}
+	return answer
 }
 
 // isOtherSide reports whether a folder that was set aside has another block than a gap wants. It may be years old, and must not reopen a fork that was settled since.
@@ -169,6 +190,7 @@ func (b *Backfill) salvageGaps(ctx context.Context, pace *pacer, from savedSourc
 			continue
 		}
 		gap.Flush()
+		from.ours = func(seq uint64) (chain.Hash, bool) { return b.hashWithin(ctx, seq, gap) }
 		if lower, _ := b.split(ctx, from, gap, pace); lower != nil {
 			gap = lower[0]
 		} else {

@@ -144,22 +144,27 @@ func (b *Backfill) provenHeader(ctx context.Context, answer []byte, gap *replica
 	return &header
 }
 
-// descendsFrom looks a header up in our own ancestry, or else asks the seeds for a path from it to the top of the gap.
 func (b *Backfill) descendsFrom(ctx context.Context, header *chain.Header, gap *replica.Gap) bool {
-	if hash, known := b.Replica.Ancestry().Hash(header.Seq); known {
-		return hash == header.Hash
+	hash, known := b.hashWithin(ctx, header.Seq, gap)
+	return known && hash == header.Hash
+}
+
+// hashWithin looks a seq up in our own ancestry, or else asks the seeds for a path from it to the top of the gap.
+func (b *Backfill) hashWithin(ctx context.Context, seq uint64, gap *replica.Gap) (_ chain.Hash, known bool) {
+	if hash, known := b.Replica.Ancestry().Hash(seq); known {
+		return hash, true
 	}
 	top, err := gap.Top()
 	if err != nil {
-		return false
+		return chain.Hash{}, false
 	}
-	seeds, question := b.freshSeeds(), (&wantDescent{header.Seq, top.Seq}).encode()
+	seeds, question := b.freshSeeds(), (&wantDescent{seq, top.Seq}).encode()
 	for range seeds.count() {
 		_, answer := seeds.askNext(ctx, question)
-		if proof, err := chain.Decode[chain.Ancestor](answer); err == nil && proof.Seq == header.Seq && proof.Of(top) {
-			return proof.Hash == header.Hash
+		if proof, err := chain.Decode[chain.Ancestor](answer); err == nil && proof.Seq == seq && proof.Of(top) {
+			return proof.Hash, true
 		}
 		seeds.passOver()
 	}
-	return false
+	return chain.Hash{}, false
 }

@@ -1,6 +1,7 @@
 package reader
 
 import (
+	"bytes"
 	"errors"
 	"maps"
 	"math/rand/v2"
@@ -10,6 +11,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"kestrel/api"
@@ -165,26 +167,64 @@ func TestADamagedTableCostsTheOnlyArchiveNoBlock(t *testing.T) {
 	})
 }
 
-func TestKnownIssueALostTableHidesBlocksUnderAHole(t *testing.T) {
-	memnet.Test(t, func(t *testing.T) {
-		a, data := &archiving{T: t, net: memnet.New(), network: chaintest.NewNetwork(3, 2, 1000)}, t.TempDir()
-		a.startValidator(replica.Options{CheckpointEvery: 50, KeepBodies: true, Retain: 150})
-		for _, blocks := range []int{50, 50, 0} { // Each start writes the log to a table.
-			a.grow(blocks)
-			_, stop := a.start(data, true, a.validator)
-			time.Sleep(time.Minute)
-			check(t, stop())
-		}
-		tables, _ := filepath.Glob(filepath.Join(data, "rows", "*.sst"))
-		for _, table := range tables {
-			check(t, os.Remove(table))
-		}
-		a.grow(400) // The seed prunes what no archive has had.
-		url, stop := a.start(data, true, a.validator)
+// aloneWithoutTables gives an archive 100 blocks, and 50 more that are still in its database when it crashes.
+// It then loses its tables, while its seed prunes those and later ones. The function returns the URL at which it runs again.
+func aloneWithoutTables(t *testing.T, harm func(a *archiving, data string)) (a *archiving, url string) {
+	a = &archiving{T: t, net: memnet.New(), network: chaintest.NewNetwork(3, 2, 1000)}
+	a.startValidator(replica.Options{CheckpointEvery: 50, KeepBodies: true, Retain: 150})
+	data, crashed := t.TempDir(), t.TempDir()
+	run := func(folder string, blocks int, beforeStop func()) {
+		a.grow(blocks)
+		_, stop := a.start(folder, true, a.validator)
 		time.Sleep(time.Minute)
-		served := a.countServed(url, 100)
+		beforeStop()
 		check(t, stop())
-		knownissue.Expect(t, "blocks whose values are sound do not come back", store.HasSetAside(data) && served < 100)
+	}
+	run(data, 100, func() {})
+	run(data, 50, func() { synctest.Wait(); check(t, os.CopyFS(crashed, os.DirFS(data))) })
+	run(crashed, 0, func() {}) // A start writes the log to a table.
+	tables, _ := filepath.Glob(filepath.Join(crashed, "rows", "*.sst"))
+	for _, table := range tables {
+		check(t, os.Remove(table))
+	}
+	harm(a, crashed)
+	a.grow(400)
+	url, stop := a.start(crashed, true, a.validator)
+	t.Cleanup(func() { check(t, stop()) })
+	time.Sleep(time.Minute)
+	return a, url
+}
+
+func TestALostTableHidesNoBlocksUnderAHole(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		a, url := aloneWithoutTables(t, func(*archiving, string) {})
+		if served := a.countServed(url, 100); served != 100 {
+			t.Errorf("it serves %d blocks of 100", served)
+		}
+	})
+}
+
+func TestKnownIssueALostTableCostsTheBlocksFromBeforeACrash(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		a, url := aloneWithoutTables(t, func(*archiving, string) {})
+		knownissue.Expect(t, "the rows that had not moved to a volume are lost", a.countServed(url, 150) < 150)
+	})
+}
+
+func TestAFoundBodyWithADamagedSignatureCostsNoOtherBlock(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		a, url := aloneWithoutTables(t, func(a *archiving, data string) {
+			whole, err := a.source.Store.Get(store.Wholes, 50)
+			check(t, err)
+			volumes, _ := filepath.Glob(filepath.Join(data, "volumes", "bodies-*"))
+			bodies, err := os.ReadFile(volumes[0])
+			check(t, err)
+			bodies[bytes.Index(bodies, whole)+len(whole)-10] ^= 1
+			check(t, os.WriteFile(volumes[0], bodies, 0o644))
+		})
+		if served := a.countServed(url, 100); served != 99 {
+			t.Errorf("it serves %d blocks of 100", served)
+		}
 	})
 }
 

@@ -179,6 +179,7 @@ func TestAnEmptyFolderIsNotRefilledWithAnAbandonedBranch(t *testing.T) {
 		}
 		time.Sleep(saveEvery / 2)
 		check(a.T, stop())
+		onlyAbandoned, common := a.bucket.Copy(), lost.Final().Header.Block
 		for range 2 { // The second time, the abandoned branch still has the most blocks.
 			data = a.TempDir()
 			a.expectAll(data)
@@ -186,6 +187,15 @@ func TestAnEmptyFolderIsNotRefilledWithAnAbandonedBranch(t *testing.T) {
 				a.Fatalf("it is on the abandoned branch: %v; %v", summary.Abandoned, err)
 			}
 		}
+
+		a.bucket = onlyAbandoned
+		a.grow(150) // The seed prunes beyond the fork.
+		url, stop := a.start(a.TempDir(), true, a.validator)
+		time.Sleep(3 * saveEvery)
+		if served := a.countServed(url, common); served != int(common) {
+			a.Errorf("it serves %d of the %d common blocks", served, common)
+		}
+		check(a.T, stop())
 	})
 }
 

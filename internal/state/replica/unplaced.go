@@ -24,7 +24,24 @@ func (s *SavedBlocks) FindHeader(seq uint64, hash chain.Hash) {
 	})
 }
 
-// FindRest does the same for the other rows of a partial block whose header can be read, and for its parent's header.
+// FindBlockEnd is FindHeader without a hash, down to the latest header that closes a block. The caller must prove that its chain has that one.
+func (s *SavedBlocks) FindBlockEnd(atMost uint64) {
+	if atMost == 0 || !s.blocks.store.IsUnplaced(store.Headers, atMost) {
+		return
+	}
+	s.blocks.store.Probe(store.Headers, atMost, be.AppendUint64(nil, atMost), func(read func(offset, size int) []byte) (int, [][]byte) {
+		row := read(0, chain.HeaderSize)
+		if h, err := chain.Decode[chain.Header](row); err != nil || s.own.network().VerifyHeader(h) != nil {
+			return 0, nil
+		}
+		return 0, [][]byte{row}
+	})
+	for h, err := s.Header(atMost); err == nil && !h.Closes && h.Seq > 1; h, err = s.Header(h.Seq - 1) {
+		s.FindHeader(h.Seq-1, h.Parent)
+	}
+}
+
+// FindRest searches for the other rows of a partial block whose header can be read, and for its parent's header.
 func (s *SavedBlocks) FindRest(seq uint64) {
 	h, err := s.Header(seq)
 	if err != nil {
@@ -60,14 +77,28 @@ func (s *SavedBlocks) findWhole(h *chain.Header) {
 		start := len(h.Signature) - chain.HeaderSize
 		for size := 4 << 10; size <= largest; size *= 4 {
 			data := read(start, size)
-			if row := firstValue(data, new(chain.Whole).Read); row != nil {
+			var whole chain.Whole
+			if row := firstValue(data, whole.Read); row != nil && whole.Hash == h.Hash && s.ownersSigned(&whole) {
 				return start, [][]byte{row}
-			} else if len(data) < size {
+			} else if row != nil || len(data) < size {
 				break
 			}
 		}
 		return 0, nil
 	})
+}
+
+// ownersSigned checks the only bytes of a whole that no hash covers. Its checksum was lost with its place.
+func (s *SavedBlocks) ownersSigned(whole *chain.Whole) bool {
+	var batch chain.Batch
+	for _, sub := range whole.SubBlocks {
+		owner, err := s.own.network().OwnerOf(sub)
+		if err != nil {
+			return false
+		}
+		batch.Add(owner, sub.ID, sub.Signature)
+	}
+	return batch.Verify()
 }
 
 func (s *SavedBlocks) findCertificate(h *chain.Header) {

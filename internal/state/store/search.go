@@ -12,7 +12,7 @@ import (
 // In a folder that was set aside they are searched for by their contents, near the values of the next partial block.
 
 const (
-	searchStep = 64 << 10
+	searchStep, probeReach = 64 << 10, 16 << 20
 	// A search goes searchFar to each side, until so many of a table's have failed. The values may have been pruned, so later ones stay near.
 	searchFar, searchNear, farFailures = 128 << 20, 1 << 20, 4
 	// keptFinds is more than two partial blocks have rows.
@@ -45,19 +45,31 @@ func (s *Store) Search(t Table, n, seq uint64, needle []byte, cut Cut) {
 	if !ok {
 		return
 	}
-	volumes, reach := f.volumesOf(seriesOf[t]), int64(searchFar)
+	reach := int64(searchFar)
 	if f.failedSearches[t] >= farFailures {
 		reach = searchNear
 	}
-	start := positionIn(volumes, f.neighbour(t, seq)) - searchStep/2
+	if !f.search(Key{Table: t, N: n}, seq, reach, needle, cut) {
+		f.failedSearches[t]++
+	}
+}
+
+// Probe is Search for a row by its seq, which may well not exist.
+func (s *Store) Probe(t Table, seq uint64, needle []byte, cut Cut) {
+	if f, ok := s.engine.(*damagedFolder); ok {
+		f.search(Key{Table: t, N: seq}, seq, probeReach, needle, cut)
+	}
+}
+
+func (f *damagedFolder) search(key Key, seq uint64, reach int64, needle []byte, cut Cut) bool {
+	volumes := f.volumesOf(seriesOf[key.Table])
+	start := positionIn(volumes, f.neighbour(key.Table, seq)) - searchStep/2
 	for away := int64(0); away < reach; away += searchStep {
-		for _, at := range []int64{start + away, start - away - searchStep} {
-			if f.searchAt(volumes, at, Key{Table: t, N: n}, needle, cut) {
-				return
-			}
+		if f.searchAt(volumes, start+away, key, needle, cut) || f.searchAt(volumes, start-away-searchStep, key, needle, cut) {
+			return true
 		}
 	}
-	f.failedSearches[t]++
+	return false
 }
 
 func (f *damagedFolder) volumesOf(s series) []*volume {
