@@ -82,7 +82,7 @@ func (c *exportCommand) Run(ctx context.Context, out io.Writer) (err error) {
 	if err := checkBucket(ctx, disk, folder, source); errors.Is(err, successor.ErrLoss) {
 		return exitError{fmt.Errorf("%w\nNothing was exported. Start an archive with that bucket on an empty folder, and export from there", err), exitDeclined}
 	} else if err != nil {
-		return fmt.Errorf("the bucket may hold later blocks, and cannot be read: %w\nNothing was exported. To give up what only it holds, leave out --bucket", err)
+		return fmt.Errorf("cannot search the bucket for later blocks: %w\nNothing was exported. To give up what only it holds, leave out --bucket", err)
 	}
 	act, err := parent.SaveSuccessor(c.Dir, func(inheritance io.Writer) (*chain.Network, error) {
 		return source.Draft(successor.Terms{End: end.Act, Appointments: appointments, Validators: c.Validators, Nonce: newNonce()}, inheritance)
@@ -114,6 +114,9 @@ func (c *exportCommand) checkOthers(ctx context.Context, network *chain.Network,
 func checkBucket(ctx context.Context, disk *store.Store, folder *replica.Writer, source *successor.Source) (refusal error) {
 	if !disk.HasBucket() {
 		return nil
+	}
+	if err := disk.CheckCatalogs(ctx); err != nil {
+		return err
 	}
 	dir, err := os.MkdirTemp("", "kestrel-export-")
 	if err != nil {

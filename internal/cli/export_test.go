@@ -92,6 +92,9 @@ func TestAnExportKeepsTheLaterBlocksOfItsBucket(t *testing.T) {
 	backup.Follow(archive)
 	archive.Finalize(network.Purchase(0, 1, 70))
 	level.Follow(archive)
+	if checkBucket(t.Context(), backup.Store, backup.Writer, successor.From(backup.Writer, backup.Store, 0)) == nil {
+		t.Error("a bucket without a catalog passes")
+	}
 	if err := archive.Store.Offloader(1<<30).Save(t.Context(), 2); err != nil {
 		t.Fatal(err)
 	}

@@ -19,6 +19,15 @@ import (
 // visitingName is the folder, in a data folder, that has another catalog's database while that is read.
 const visitingName = "visiting"
 
+// CheckCatalogs fails unless the bucket has a catalog of this chain. One that has none may be the wrong bucket.
+func (s *Store) CheckCatalogs(ctx context.Context) error {
+	listed, err := s.remote.list(ctx, catalogsFolder)
+	if err == nil && len(listed) == 0 {
+		return errors.New("it has no catalog of this chain")
+	}
+	return err
+}
+
 // VisitOthers opens each folder that is saved in the bucket and may hold history which this one lacks, until visit returns false.
 // Unless earlier is set, it leaves out the earlier states of this folder, and of any that it has visited. Those can only have rows that were damaged since.
 // Only their databases are downloaded.
