@@ -10,6 +10,7 @@
 A report is signed only with keys of those seats, and with none that lost its seat before the note began.
 
 **What failed.** The first build stopped all signing while the validator held a foreign key, until it was vouched for again. But that vouched for the foreign key too, and two hosts that changed seats in one act would have waited for each other's handover for ever.
+The longer note also made an earlier one read as damaged, so an upgrade erased it. An independent test of the fix found that. A shorter record is now read, as `TestANoteFromBeforeItNamedSeatsIsRead` shows.
 
 **Cost.** Sixteen bytes in the note. A validator that is added again in another seat does not seal while it is needed and another is down.
 

@@ -37,12 +37,13 @@ func withChecksum(data []byte) []byte {
 	return binary.BigEndian.AppendUint32(slices.Clip(data), crc32.ChecksumIEEE(data))
 }
 
-// read returns the zero value if the file is missing or damaged.
+// read returns the zero value if the file is missing or damaged. Fields that were appended to T since it was written are zero.
 func (f *recordFile[T]) read() T {
-	var saved, none T
+	var saved T
 	data, _ := os.ReadFile(f.path)
-	if size, err := binary.Decode(data, binary.BigEndian, &saved); err != nil || !bytes.Equal(data, withChecksum(data[:size])) {
-		return none
+	padded, value := make([]byte, binary.Size(saved)), data[:max(len(data)-crc32.Size, 0)]
+	if copy(padded, value) == len(value) && bytes.Equal(data, withChecksum(value)) {
+		_, _ = binary.Decode(padded, binary.BigEndian, &saved) // It has the right size.
 	}
 	return saved
 }
