@@ -14,6 +14,7 @@ import (
 	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/node/rpc"
 	"kestrel/internal/protocol/successor"
+	"kestrel/internal/state/ancestry"
 	"kestrel/internal/state/genesis"
 	"kestrel/internal/state/keyfile"
 	"kestrel/internal/state/replica"
@@ -76,6 +77,25 @@ func TestCompareSortsNodesIntoSides(t *testing.T) {
 	}
 	w.expectOf([]string{"compare", "--genesis", dir, "--node", strings.Join(urls, ",")}, 0,
 		fmt.Sprintf("\n1 +%[3]s .*\n1 +%[1]s .*\n2 +%[2]s .*side 1 is that of %[3]s\n", urls[0], urls[1], urls[2]))
+}
+
+func TestCompareTakesNoSkippedHashForAFork(t *testing.T) {
+	w, network := newWallet(t), chaintest.NewNetworkIn(chain.LatestProtocol, 3, 2, 1000)
+	stale, ahead, joined, forked := network.NewNode(replica.Options{}), network.NewNode(replica.Options{}), network.NewNode(replica.Options{}), network.NewNode(replica.Options{})
+	seal := stale.Attest(chain.Attestation{Stage: chain.StageSeal, Header: stale.Finalize(network.Purchase(0, 1, 1)).Header}, 3)
+	ahead.Follow(stale)
+	for range 3 * ancestry.Width {
+		ahead.Finalize()
+		forked.Finalize()
+	}
+	dir := t.TempDir()
+	if err := errors.Join(stale.Seals().Keep(seal), joined.RestoreFrom(ahead), network.Genesis.Save(dir)); err != nil {
+		t.Fatal(err)
+	}
+	joined.Follow(ahead)
+	for longer, want := range map[*chaintest.Node]string{joined: "that of \\S+\nSide 2 may only be behind side 1", forked: "Side 2 must be kept"} {
+		w.expectOf([]string{"compare", "--genesis", dir, "--node", w.Serve(stale, rpc.Limits{}).URL + "," + w.Serve(longer, rpc.Limits{}).URL}, 0, want)
+	}
 }
 
 func TestAnExportKeepsTheLaterBlocksOfItsBucket(t *testing.T) {

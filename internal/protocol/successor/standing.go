@@ -71,7 +71,7 @@ func (s *Source) holds(seq uint64, hash chain.Hash) bool {
 	return seq == 0 || s.replica.Seals().HasLocked(&chain.Header{Seq: seq, Hash: hash})
 }
 
-const withoutHash = "and this folder lacks the hash to compare with that. Export one that has it, such as an archive's, or leave that node out if it is only far behind"
+const withoutHash = "and this folder lacks the hash to compare with that. Export one that has it, such as an archive's, or leave that node out if it is only far behind (with --alone, if no other is left)"
 
 // lacksHash reports whether the folder has passed a header's seq, and cannot tell whether it holds that.
 func (s *Source) lacksHash(h *chain.Header) bool {
