@@ -4,6 +4,8 @@ import (
 	"archive/zip"
 	"errors"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
@@ -40,6 +42,11 @@ func TestFoldersThatHaveBeenThroughAForkOpenAsTheyWereAndCanBeExported(t *testin
 	run("act draft end --genesis ./genesis --out ./end.act")
 	run("act sign ./end.act --key ./operator.key --yes")
 	w.expectOf(strings.Fields(fmt.Sprintf("export %s/unchecked --genesis %[1]s/genesis --data %[1]s/halted --end %[1]s/end.act --others= --validators %#x", dir, parent.Network.Validators[0][:])), exitUsage, "")
+	refusing := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusForbidden) }))
+	defer refusing.Close()
+	check(os.WriteFile(filepath.Join(dir, "keys"), []byte("[default]\naws_access_key_id = a\naws_secret_access_key = b\n"), 0o600))
+	w.expectOf(strings.Fields(fmt.Sprintf("export %s/unread --genesis %[1]s/genesis --data %[1]s/halted --end %[1]s/end.act --alone --validators %#x "+
+		"--bucket %s/history --bucket-region here --bucket-credentials %[1]s/keys", dir, w.Network.Network.Validators[0][:], refusing.URL)), 1, "^$")
 	for name, paid := range map[string]chain.Amount{"halted": 7, "settled": 7, "restarted": 7, "abandoned": 5} {
 		disk, err := store.OpenReadOnly(filepath.Join(dir, name), parent.Network.ID)
 		check(err)
