@@ -274,6 +274,9 @@ func (r *requestPayment) tooEarlyBy(expiry chain.Expiry) time.Duration {
 
 // isEarlier reports whether a decline is that of an earlier call. No lane accepts a purchase that is settled already.
 func (r *requestPayment) isEarlier(decline *Receipt, retry uint32, accepted bool) bool {
+	if r.request.IsLasting() { // No two calls share an attempt.
+		return false
+	}
 	slot, began := decline.Proof.Headers[0].Slot, chain.SlotAt(r.began)
 	return slot < began || !accepted && (retry == 0 || slot <= began+1)
 }

@@ -545,3 +545,17 @@ func TestANodeWithAShortHistoryHidesNoDecline(t *testing.T) {
 		must(t, pay(2*chaintest.Funds)) // Its old decline no longer speaks for the request.
 	})
 }
+
+func TestALinksOwnDeclineIsNotTakenForAnEarlierCalls(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f, attempts := startForgetful(t, 1000, rpc.Limits{}), 0
+		link := f.sell(client.Sale{Amount: chaintest.Funds + 1, Lifetime: day})
+		f.connectTo(f.altering(api.MethodStatus, func(result any) any {
+			result.(map[string]any)["slot"] = chain.SlotAt(time.Now().Add(time.Second))
+			return result
+		}))
+		_, err := f.PayRequest(f.ctx, f.AccountKeys[0], link, client.PayOptions{OnAttempt: func(client.Purchase) { attempts++ }})
+		equal(t, errors.Is(err, client.ErrDeclined), true)
+		equal(t, attempts, 1)
+	})
+}

@@ -708,6 +708,7 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [An Ethereum library times out, and its transfer then executes](known-library-times-out-before-its-transfer.md)
 - [Lanes refuse with room to spare when all delays grow by 100 ms](known-longer-route-refuses.md)
 - [Many addresses with a few connections each fill a node](known-many-addresses-fill-a-node.md)
+- [A wallet took its own decline at a link for an earlier call's](links-own-decline-is-retried.md)
 - [A till's repeated capture was called denied at a private index](listed-keys-repeat-is-called-denied.md)
 - [A validator's note vouched for any key that it was started with](note-vouches-for-any-key.md)
 - [An old index called a paid tip expired](known-old-index-calls-a-paid-tip-expired.md)

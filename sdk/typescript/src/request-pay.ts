@@ -227,6 +227,7 @@ export class RequestPayment {
       if (paid) return paid;
       const ofEarlierCall =
         decline &&
+        !request.since && // At a link, no two calls share an attempt.
         (decline.time + SLOT_MS <= began || (!pursuit.accepted && (retry === 0 || decline.time <= began + SLOT_MS)));
       if (ofEarlierCall) await calls.nodes.checkProtocol();
       // Every call counts alike, and so takes up any attempt that another has left undecided.
