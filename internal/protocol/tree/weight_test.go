@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/protocol/tree"
 )
 
@@ -103,5 +104,16 @@ func TestATreeComesToRestUnderLargePartialBlocks(t *testing.T) {
 		if races, moves, lag := w.unrest(8); moves > 10 || lag > 220*ms {
 			w.t.Errorf("on machines that stall: %d races and %d other moves a second, and a p99 of %s", races, moves, lag)
 		}
+	})
+}
+
+// Each hop decodes a whole partial block before it passes that on, so the stalls of all hops add up.
+func TestKnownIssueFourHundredBusyReadNodesShowPaymentsLate(t *testing.T) {
+	settled(t, 10, 400, func(w *world) {
+		w.weight = &weight{send: 4 * ms, decode: 20 * ms, execute: 25 * ms, stalls: 0.05}
+		w.run(3 * time.Second)
+		_, _, lag := w.unrest(8)
+		w.t.Logf("a p99 of %s", lag)
+		knownissue.Expect(w.t, "the tree alone takes longer than the 300 ms for 'paid'", lag > 300*ms)
 	})
 }
