@@ -44,6 +44,25 @@ func TestEmptiedValidatorsSaySoWhateverTheyHaveFetched(t *testing.T) {
 	})
 }
 
+func TestAValidatorNotesTheEndBeforeItReports(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		n := newHosts(t, 3)
+		n.beginEpochIn(chain.LatestProtocol, 0)
+		time.Sleep(3 * time.Second)
+		end := chain.EndProof{Act: &chain.Act{Chain: n.Genesis.Network.ID, Change: &chain.End{Nonce: chain.Hash{1}}}}
+		for _, key := range n.OperatorKeys {
+			end.Act.Approve(key)
+		}
+		var answer api.Seal
+		n.check(n.members[0].Call(t.Context(), api.MethodEnd, api.EndParams{End: end.Append(nil)}, new(api.Epochs)))
+		n.check(n.members[0].Call(t.Context(), api.MethodSeal, api.SealParams{Testimony: true}, &answer))
+		if notes := (recordFile[seal.Note]{path: n.notePath(0)}); len(answer.Reports) != 1 || !notes.read().Ended() {
+			t.Errorf("it has signed %d reports, with the note %+v", len(answer.Reports), notes.read())
+		}
+		n.stopAll()
+	})
+}
+
 func TestARestoredBackupKeepsWhatItsHostHasNoted(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		n := newHosts(t, 3)
