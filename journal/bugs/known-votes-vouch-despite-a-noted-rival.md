@@ -6,7 +6,10 @@
 
 **Cause.** A validator without a note signs once every other has voted for its chain. A note forbids pledges, but not votes.
 
-**Not fixed, and no fix was tried.** One is possible. Each peer would have to say that its note allows the chain. That is a new message, which a validator of 0.2.0 never sends.
+**Attempt.** We let votes vouch for nobody, so that such a validator waits for a supermajority's pledges. But once a third have lost their notes there is none, and sealing stops for good, without any fork.
+Two of the 24 seeds of `storm-seals` in `TestSealsHoldInStormsAndForks` then failed, so that was not kept.
+
+**Not fixed.** A better cure is possible, and was not built. Each peer would have to say that its note allows the chain. That is a new message, which a validator of 0.2.0 never sends.
 A validator could withhold its votes instead, but after a snapshot it [cannot tell a rival from its own chain](snapshot-hides-a-noted-rival.md), so finality would wait for old hashes.
 
 **Test.** `TestKnownIssueVotesVouchForAHostAlthoughTheirValidatorHasNotedARival` in `internal/protocol/seal`.
