@@ -120,6 +120,8 @@ func (l *Connections) victimFor(newcomer *sourceConns) *list.Element {
 		return mostUnproven.Front()
 	case newcomer.exposed() <= l.Few:
 		return cmp.Or(l.all.unused(), l.victimBySubnet(subnetOf(newcomer.prefix)))
+	case isInside(newcomer.prefix) && l.inside < l.Max/2:
+		return cmp.Or(l.victimBySubnet(subnetOf(newcomer.prefix)), newcomer.in[Idle].Front(), newcomer.in[Unproven].Front())
 	}
 	return cmp.Or(newcomer.in[Idle].Front(), newcomer.in[Unproven].Front())
 }

@@ -58,6 +58,18 @@ func TestAProxyInsideIsSureOfHalfWheneverItComes(t *testing.T) {
 	}
 }
 
+func TestAProxyInsideIsSureOfHalfAfterASubnetOfSmallCallers(t *testing.T) {
+	for _, form := range []string{"192.0.2.%d", "2001:db8:0:%x::1"} {
+		l := &Connections{Max: 100, Few: 4}
+		for i := range 50 {
+			open(l, fmt.Sprintf(form, i), 2)
+		}
+		if proxy := open(l, "10.1.2.3", l.Max); proxy() != l.Max/2 {
+			t.Errorf("after %s, the proxy has %d connections", form, proxy())
+		}
+	}
+}
+
 func TestOneSubnetsAddressesCannotFillAServer(t *testing.T) {
 	for _, form := range []string{"192.0.2.%d", "2001:db8:0:%x::1"} {
 		l := &Connections{Max: 100, Few: 4}

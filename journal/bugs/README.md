@@ -899,6 +899,7 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [Adopting a successor cancelled true `request.paid` and `request.expired` messages for good](successor-cancels-the-end-of-a-request.md)
 - [A successor refused the epoch that the manual prescribed](successor-refuses-the-documented-epoch.md)
 - [A successor set chain time back, which revived expired keys and undid a recovery](successor-sets-chain-time-back.md)
+- [A subnet of small callers held a private proxy to 33 connections](subnet-holds-a-proxy-to-33.md)
 - [In a successor, a statement from a node lacked the ended chain](successors-statement-leaves-out-the-past.md)
 - [The switch to version 3 could page that sealing had paused](switch-pages-that-sealing-has-paused.md)
 - [At a read node, viem's synchronous send still timed out without a hash](sync-send-at-a-read-node-times-out.md)
