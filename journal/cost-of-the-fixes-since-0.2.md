@@ -36,8 +36,16 @@ The first row looked like a cost of 20 ms. Bursts that are exactly a second apar
 | `--mix retail` | paid | 240, 216, 223 | cf1f093f | 226, 223, 229 |
 | `--rate 80000 --duration 8s --bursts 15000/970ms` | paid | 336, 334, 350 | cf1f093f | 334, 284, 339 |
 | `--clients shipped --go-client-percent 10` | paid | 218, 186, 212 | c0cc41ff | 202, 200, 210 |
+| none | the slowest lane's paid | 209, 208, 202 | 1263e31a | 206, 198, 211 |
+| `--mix retail --clients shipped --go-client-percent 10` | the slowest lane's paid | 242, 247, 237 | 1263e31a | 231, 229, 225 |
+| the same | paid | 224, 227, 223 | 8ffe46f9 | 237, 250, 243 |
+| none | paid | 198, 193, 207 | 8ffe46f9 | 188, 195, 197 |
 
 In the run that gave 601, the virtual machine waited 37 s for its host's processors, against about 1 s or less in the others.
+
+The last two retail rows disagree: 13 ms faster in one, and 19 ms slower in the other. That was not traced.
+
+**Links** now fetch a final block first. `kestrel bench` does not pay them through the Go client, so 60 bursts of ten new clients each connected and paid one, on a devnet with `--regions`. The p99 was 212, 210 and 207 for b7504f1c, against 206, 205 and 207. The whole machine used 15% more processor time.
 
 **An overload.** cf1f093f has the cures for drops in the mempool and the proposer. With `--rate 400000 --duration 8s` and no bursts, neither commit dropped a payment. The median wait was 4.8 to 5.7 s for 326af735, and 4.8 to 5.4 s for cf1f093f. Both refused a few sends needlessly, which fails a run: 38, 10 and 31, against 21, 0 and 24.
 
@@ -50,6 +58,6 @@ In the run that gave 601, the virtual machine waited 37 s for its host's process
 
 Both commits' starved runs had the same four kinds: needless refusals, dropped payments, late verdicts, and repeats that did not get their receipts. None of 64c66e6e's had a wrong balance or a lost final payment. That makes those kinds likely for the lost run, and does not prove it.
 
-Three runs of c0cc41ff on 32 cores were clean, and paid in 205, 194 and 193, against 198, 200 and 200 for 326af735.
+Three runs of c0cc41ff on 32 cores were clean, and paid in 205, 194 and 193, against 198, 200 and 200 for 326af735. So were three of 8ffe46f9, with 199, 195 and 196, against 194, 192 and 198.
 
 **Not measured.** Each fix by itself, private nodes, an archive under load, and the further calls that a passkey's tap and a capture now make.
