@@ -855,6 +855,7 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [A validator's votes vouch for a new host, although it has noted a rival](known-votes-vouch-despite-a-noted-rival.md)
 - [Replacing all disks in turn lost old handovers](replacing-disks-in-turn-loses-handovers.md)
 - [`compare` took a skipped hash for a fork](compare-takes-a-skipped-hash-for-a-fork.md)
+- [An ended node tells a revoked or expired key to retry](known-ended-node-says-behind-to-a-dead-key.md)
 - [A witness that has restarted believes a late status of an ended process](known-late-status-after-a-witness-restarts.md)
 - [A restored endpoint missed a successor's first payments](restored-endpoint-misses-a-successors-payments.md)
 - [After a restart, `resume` went on without the only validator that had the final payments](resume-after-a-restart-skips-the-new-keys.md)

@@ -256,6 +256,10 @@ func TestARefusedTransferStatesTheBalanceOnlyToItsReaders(t *testing.T) {
 
 // readsAMinuteAfterTheEnd reports whether a key that has read an ended chain still does.
 func readsAMinuteAfterTheEnd(t *testing.T, expires chain.Expiry) bool {
+	return readAMinuteAfterTheEnd(t, expires) == nil
+}
+
+func readAMinuteAfterTheEnd(t *testing.T, expires chain.Expiry) error {
 	p := startPrivate(t, true)
 	p.Run()
 	owner, added := p.AccountKeys[baker], p.AccountKeys[rival]
@@ -267,7 +271,14 @@ func readsAMinuteAfterTheEnd(t *testing.T, expires chain.Expiry) bool {
 	history.Logins = []string{p.login(client.OnBehalfOf(owner.Account(), added), 0, time.Hour)}
 	must(t, p.conn.Call(t.Context(), api.MethodSubscribe, history, nil))
 	time.Sleep(time.Minute)
-	return p.conn.Call(t.Context(), api.MethodSubscribe, history, nil) == nil
+	return p.conn.Call(t.Context(), api.MethodSubscribe, history, nil)
+}
+
+func TestKnownIssueAnEndedNodeTellsAnExpiredKeyToRetry(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		refusal, ok := errors.AsType[*api.Error](readAMinuteAfterTheEnd(t, chain.SlotAt(time.Now().Add(10*time.Second)).Second()))
+		knownissue.Expect(t, "the key is refused as behind", ok && refusal.Code == api.CodeBehind)
+	})
 }
 
 func TestAKeyStopsReadingAnEndedChainAtItsExpiry(t *testing.T) {
