@@ -12,7 +12,7 @@ const (
 	// FirstProtocol is the version of a genesis that names none.
 	FirstProtocol Protocol = 1
 	// LatestProtocol is the highest version that this code implements. New chains begin in it.
-	LatestProtocol Protocol = 4
+	LatestProtocol Protocol = 5
 )
 
 // Rules are all that differs between versions of the protocol. Code asks them, and compares no version numbers.
@@ -78,71 +78,85 @@ type Rules struct {
 	RevokesDescendants bool
 	// HaltsPauseDelays says that a guardian's delay counts only seconds that have a block, since nobody can object in the others.
 	HaltsPauseDelays bool
+	// ProvesAbsence says that the state root can prove that a purchase has not been settled.
+	ProvesAbsence bool
+	// FencesDeclines says that a decline can stop later purchases of the same attempt from being paid.
+	FencesDeclines bool
+	// CapsRefunds says that the refunds of a payment cannot add up to more than its amount.
+	CapsRefunds bool
+	// KeepsOnlyKeys says that one change can revoke all of an account's keys but those that it names.
+	KeepsOnlyKeys bool
+	// DatedPayouts says that a payout's id depends on its date.
+	DatedPayouts bool
+	// SettableRecordLimit says that an act can set the limit on the ledger's records.
+	SettableRecordLimit bool
 }
 
-var rules = [...]Rules{
-	1: {
-		MarkerLifetime: 15 * time.Second,
-		OldestClient:   1,
-	},
-	2: {
-		MarkerLifetime:    15 * time.Second,
-		OldestClient:      2,
-		VotesNameRestarts: true,
-	},
-	3: {
-		Records:           true,
-		Holds:             true,
-		Sales:             true,
-		AccountKeys:       true,
-		Units:             true,
-		Seals:             true,
-		OneHistory:        true,
-		RequestsPaidOnce:  true,
-		Payouts:           true,
-		P256:              true,
-		Freezes:           true,
-		ValidatorsBackOff: true,
-		AnswersProbes:     true,
-		MarkerLifetime:    15 * time.Minute,
-		LargePackets:      true,
-		ColdStartOrders:   true,
-		OldestClient:      3,
-		VotesNameRestarts: true,
-	},
-	4: {
-		Records:                   true,
-		Holds:                     true,
-		Sales:                     true,
-		AccountKeys:               true,
-		Units:                     true,
-		Seals:                     true,
-		DatedGenesis:              true,
-		OneHistory:                true,
-		RequestsPaidOnce:          true,
-		Payouts:                   true,
-		P256:                      true,
-		Freezes:                   true,
-		ValidatorsBackOff:         true,
-		AnswersProbes:             true,
-		MarkerLifetime:            15 * time.Minute,
-		LargePackets:              true,
-		ColdStartOrders:           true,
-		OldestClient:              4,
-		VotesNameRestarts:         true,
-		RevocationCancelsGuardian: true,
-		BoundsReservesByOthers:    true,
-		BoundsRefundKeys:          true,
-		HoldsAreCapturable:        true,
-		MarksStandings:            true,
-		DeclinesUnguardedRequests: true,
-		RepeatKeepsGuardianDue:    true,
-		ScattersKeyVersions:       true,
-		RemovalNamesGuardian:      true,
-		OwnPartsAreRaised:         true,
-		RevokesDescendants:        true,
-		HaltsPauseDelays:          true,
-	},
+// rules holds every version's rules. Each is the one before it, with what it changes.
+var rules = func() (all [LatestProtocol + 1]Rules) {
+	var r Rules
+	for i, amend := range [LatestProtocol]func(*Rules){version1, version2, version3, version4, version5} {
+		amend(&r)
+		all[i+1] = r
+	}
+	return all
+}()
+
+func version1(r *Rules) {
+	r.OldestClient = 1
+	r.MarkerLifetime = 15 * time.Second
+}
+
+func version2(r *Rules) {
+	r.OldestClient = 2
+	r.VotesNameRestarts = true
+}
+
+func version3(r *Rules) {
+	r.OldestClient = 3
+	r.MarkerLifetime = 15 * time.Minute
+	r.Records = true
+	r.Holds = true
+	r.Sales = true
+	r.AccountKeys = true
+	r.Units = true
+	r.Seals = true
+	r.OneHistory = true
+	r.RequestsPaidOnce = true
+	r.Payouts = true
+	r.P256 = true
+	r.Freezes = true
+	r.ValidatorsBackOff = true
+	r.AnswersProbes = true
+	r.LargePackets = true
+	r.ColdStartOrders = true
+}
+
+func version4(r *Rules) {
+	r.OldestClient = 4
+	r.DatedGenesis = true
+	r.RevocationCancelsGuardian = true
+	r.BoundsReservesByOthers = true
+	r.BoundsRefundKeys = true
+	r.HoldsAreCapturable = true
+	r.MarksStandings = true
+	r.DeclinesUnguardedRequests = true
+	r.RepeatKeepsGuardianDue = true
+	r.ScattersKeyVersions = true
+	r.RemovalNamesGuardian = true
+	r.OwnPartsAreRaised = true
+	r.RevokesDescendants = true
+	r.HaltsPauseDelays = true
+}
+
+func version5(r *Rules) {
+	r.OldestClient = 5
+	r.ProvesAbsence = true
+	r.FencesDeclines = true
+	r.CapsRefunds = true
+	r.KeepsOnlyKeys = true
+	r.DatedPayouts = true
+	r.SettableRecordLimit = true
 }
 
 // Rules returns the rules of a version. A later version than this code implements gets

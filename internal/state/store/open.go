@@ -24,7 +24,8 @@ import (
 // Format 9 adds a table, rows of Purpose, acts that give up history, and a date in a validator's record. What format 8 wrote keeps its meaning.
 // Format 10 adds records, signers and more kinds of payment, which only a chain in version 3 has.
 // Format 11 marks the accounts that have a standing, which only a chain in version 4 does.
-const formatVersion, oldestFormat = 11, 5
+// Format 12 has the headers, receipts and records of version 5.
+const formatVersion, oldestFormat = 12, 5
 
 // startingFormat is what a folder has until RaiseFormat raises it. So a node can go back to the previous release until its chain switches.
 const startingFormat = 9
@@ -250,6 +251,8 @@ func Format() byte { return formatVersion }
 // formatFor returns the oldest format that can hold a chain in a version of the protocol.
 func formatFor(version chain.Protocol) byte {
 	switch rules := version.Rules(); {
+	case rules.ProvesAbsence:
+		return 12
 	case rules.MarksStandings:
 		return 11
 	case rules.Records:
