@@ -3,13 +3,16 @@ package chain
 import (
 	"errors"
 	"fmt"
+	"strconv"
+	"strings"
 )
 
 // A Reason says why a payment or an act was declined. It is zero for every other outcome.
 // A receipt's leaf covers it, so whatever proves the outcome proves the reason too.
 type Reason uint8
 
-// The reasons. Their numbers are part of the protocol.
+// The reasons. Their numbers are part of the protocol. One that a version after 5 adds has a name that ends in its
+// number, such as "card_blocked_40", so that a client which does not know it can still check the receipt.
 const (
 	InsufficientFunds Reason = iota + 1
 	// PayerReserve and PayeeReserve occur only when accounts are opened faster than [Governance.FreeAccounts] grows.
@@ -72,7 +75,7 @@ func Reasons() (all []Reason) {
 // String returns the reason's name in JSON, such as "insufficient_funds".
 func (r Reason) String() string {
 	if !r.Known() {
-		return fmt.Sprintf("reason %d", r)
+		return fmt.Sprintf("reason_%d", r)
 	}
 	return reasons[r].name
 }
@@ -80,7 +83,7 @@ func (r Reason) String() string {
 // Explain returns the reason in plain words.
 func (r Reason) Explain() string {
 	if !r.Known() {
-		return r.String()
+		return fmt.Sprintf("the network gives reason %d, which this program is too old to explain", uint8(r))
 	}
 	return reasons[r].explanation
 }
@@ -93,6 +96,12 @@ func (r *Reason) UnmarshalText(text []byte) error {
 	for _, reason := range Reasons() {
 		if reasons[reason].name == string(text) {
 			*r = reason
+			return nil
+		}
+	}
+	if at := strings.LastIndexByte(string(text), '_'); at > 0 {
+		if n, err := strconv.ParseUint(string(text[at+1:]), 10, 8); err == nil && n > 0 && !Reason(n).Known() {
+			*r = Reason(n)
 			return nil
 		}
 	}

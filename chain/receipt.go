@@ -79,11 +79,27 @@ func (r *Receipt) SamePayment(other *Receipt) bool {
 		(enclosure == nil || reflect.DeepEqual(r.Transfer, other.Transfer) && reflect.DeepEqual(r.Act, other.Act))
 }
 
-// Result returns the outcome and the reason in one byte.
-func (r *Receipt) Result() byte { return byte(r.Reason)<<4 | byte(r.Outcome) }
+// reasonFollows is added to the outcome if the reason does not fit in four bits, and so has a byte of its own.
+const reasonFollows = 8
 
-// SetResult undoes Result.
-func (r *Receipt) SetResult(result byte) { r.Outcome, r.Reason = Outcome(result&15), Reason(result>>4) }
+// AppendResult appends the outcome and the reason.
+func (r *Receipt) AppendResult(b []byte) []byte {
+	if r.Reason > 15 {
+		return append(b, reasonFollows|byte(r.Outcome), byte(r.Reason))
+	}
+	return append(b, byte(r.Reason)<<4|byte(r.Outcome))
+}
+
+// ReadResult reads what AppendResult wrote. The reason may be one that only a later version knows.
+func (r *Receipt) ReadResult(d *Decoder) {
+	if result := d.Uint8(); result == reasonFollows|byte(Declined) {
+		r.Outcome, r.Reason = Declined, Reason(d.Uint8())
+		d.Require(r.Reason > 15, "a reason is not in its shortest form")
+	} else {
+		r.Outcome, r.Reason = Outcome(result&15), Reason(result>>4)
+		d.Require(r.Outcome >= Paid && r.Outcome <= Void, "no such outcome")
+	}
+}
 
 // Leaf returns the receipt's leaf in the receipts tree. The id stands for the purchase, or for most of a refund.
 func (r *Receipt) Leaf() Hash { return TagReceipt.Sum(r.appendLeaf(make([]byte, 0, 64))) }
@@ -95,7 +111,7 @@ func (s *Sums) ReceiptLeaf(place *Hash, r *Receipt) {
 
 func (r *Receipt) appendLeaf(b []byte) []byte {
 	b = append(append(b, r.ID[:]...), r.Payer[:]...)
-	return append(append(b, byte(r.Lane), r.Result()), r.termsBeyondID()...)
+	return append(r.AppendResult(append(b, byte(r.Lane))), r.termsBeyondID()...)
 }
 
 // Leaves returns the leaves of a partial block's receipts tree.

@@ -43,7 +43,7 @@ func (w *ReceiptWriter) Append(b []byte, r *chain.Receipt, header *chain.Header,
 	}
 	first, present := len(b), byte(0)
 	b = append(append(append(append(b, 0), r.ID[:]...), r.Payer[:]...), r.Salt[:]...)
-	b = appendNumbers(append(b, byte(r.Lane), r.Result()), uint64(index), uint64(r.Amount), uint64(r.Expiry), uint64(len(r.Reference)))
+	b = appendNumbers(r.AppendResult(append(b, byte(r.Lane))), uint64(index), uint64(r.Amount), uint64(r.Expiry), uint64(len(r.Reference)))
 	b = append(b, r.Reference...)
 	if w.header != header {
 		present, b = present|hasPlace, appendNumbers(append(b, header.Part), header.Seq, header.Block, uint64(api.TimeOf(header.Slot)))
@@ -98,8 +98,7 @@ func readReceipt(d *chain.Decoder, r, previous *api.Receipt, present byte) {
 	d.Fill(r.Payer[:])
 	d.Fill(r.Salt[:])
 	r.Lane = chain.Validator(d.Uint8())
-	r.SetResult(d.Uint8())
-	d.Require(r.Outcome >= chain.Paid && r.Outcome <= chain.Void && (r.Reason == 0 || r.Reason.Known()), "unknown outcome or reason")
+	r.ReadResult(d)
 	r.Index, r.Amount, r.Expiry = uint32(d.Uvarint()), chain.Amount(d.Uvarint()), chain.Expiry(d.Uvarint())
 	r.Reference = string(take(d, d.Uvarint()))
 	d.Require(utf8.ValidString(r.Reference), "a reference is not UTF-8")

@@ -26,7 +26,7 @@ var texts = map[reflect.Type]object{
 	reflect.TypeFor[chain.Level]():       oneOf("Only what is provisional can be taken back.", chain.Provisional, chain.Locked, chain.Final, chain.Sealed),
 	reflect.TypeFor[chain.Stage]():       oneOf("What the voters promise.", chain.StagePledge, chain.StageSeal, chain.StageHandover),
 	reflect.TypeFor[chain.Outcome]():     oneOf("Only paid means that money moved.", chain.Paid, chain.Declined, chain.Duplicate, chain.Void),
-	reflect.TypeFor[chain.Reason]():      oneOf("Why a payment was declined.", chain.Reasons()...),
+	reflect.TypeFor[chain.Reason]():      {"type": "string", "examples": chain.Reasons(), "description": "Why a payment was declined. Later versions add reasons, whose names end in their numbers."},
 	reflect.TypeFor[chain.RecordKey]():   pattern("^0x([0-9a-fA-F]{2}){1,63}$", "The byte of a record's table, and then its key."),
 	reflect.TypeFor[chain.PostingType](): oneOf("Whose balances a posting changes.", chain.Moved, chain.Issued, chain.Redeemed, chain.Held, chain.Captured),
 	reflect.TypeFor[chain.Rights]():      {"type": []string{"array", "null"}, "items": oneOf("What a key may do.", strings.Split(chain.AllRights.String(), ",")...)},

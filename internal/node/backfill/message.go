@@ -57,7 +57,7 @@ func beginAnswer(seq uint64) []byte { return binary.BigEndian.AppendUint64([]byt
 func appendWhole(b, whole []byte, frame *chain.Frame) []byte {
 	b = append(chain.AppendBool(b, false), whole...)
 	for i := range frame.Receipts {
-		b = append(b, frame.Receipts[i].Result())
+		b = frame.Receipts[i].AppendResult(b)
 	}
 	return b
 }
@@ -148,14 +148,16 @@ func readPiece(d *chain.Decoder, r decoder, wanted chain.Hash) *replica.Piece {
 		p.Read(d)
 		p.Receipts = p.Unexecuted()
 		for i := range p.Receipts {
-			p.Receipts[i].SetResult(d.Uint8())
+			p.Receipts[i].ReadResult(d)
 		}
 	default:
 		p.Partial.Read(d)
 		for range p.Refs {
 			new(chain.SubBlock).Read(d)
 		}
-		d.Take(int(p.Count))
+		for i := uint32(0); i < p.Count && !d.Failed(); i++ {
+			new(chain.Receipt).ReadResult(d)
+		}
 	}
 	if d.Bool() {
 		p.Certificate = new(chain.Certificate)

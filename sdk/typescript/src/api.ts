@@ -15,7 +15,7 @@ export type Level = "provisional" | "locked" | "final" | "sealed";
 /** What a payment did when it executed. Only `paid` moved money. */
 export type Outcome = "paid" | "declined" | "duplicate" | "void";
 
-/** Why a payment was declined. The last three occur only for administrative acts. */
+/** Why a payment was declined. Later versions of the protocol add reasons, so be ready for any other text. */
 export type Reason =
   | "insufficient_funds"
   | "payer_reserve"

@@ -11,7 +11,7 @@ import type {
   Scope,
 } from "./api.js";
 import type { HoldStatus, IndexAsOf } from "./index-api.js";
-import { REASONS } from "./reason.js";
+import { explainReason } from "./reason.js";
 
 /** The base of every error that this library makes. */
 export class KestrelError extends Error {
@@ -181,7 +181,7 @@ export class DeclinedError extends KestrelError {
   unsettled = false;
 
   constructor(readonly receipt: ProvenReceipt) {
-    super(`${receipt.act ? "act" : "purchase"} ${receipt.id} was declined: ${REASONS[receipt.reason!]}`);
+    super(`${receipt.act ? "act" : "purchase"} ${receipt.id} was declined: ${explainReason(receipt.reason!)}`);
     this.reason = receipt.reason!;
   }
 }

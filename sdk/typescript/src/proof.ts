@@ -8,10 +8,11 @@ import { parseAddress } from "./money.js";
 import { type Network, verifyAnchor } from "./network.js";
 import { kindOf } from "./postings.js";
 import { purchaseId, termsBeyondId } from "./purchase.js";
-import { REASON_NUMBERS } from "./reason.js";
+import { reasonNumber } from "./reason.js";
 import { recordKey, verifyPath } from "./records.js";
 
 const LIFETIME_SLOTS = 120;
+const REASON_FOLLOWS = 8;
 const STANDINGS = 0;
 const STANDING_MARK = 0x80;
 const OUTCOMES = ["paid", "declined", "duplicate", "void"];
@@ -19,14 +20,15 @@ const OUTCOMES = ["paid", "declined", "duplicate", "void"];
 export function receiptLeaf(receipt: Execution): Uint8Array {
   const { id, payer, lane, outcome, reason } = receipt;
   if (!OUTCOMES.includes(outcome)) throw new ProofError(`no outcome is called ${outcome}`);
-  const why = reason !== undefined && Object.hasOwn(REASON_NUMBERS, reason) ? REASON_NUMBERS[reason] : 0;
-  if (reason !== undefined && why === 0) throw new ProofError(`no reason is called ${reason}`);
+  const why = reason === undefined ? 0 : reasonNumber(reason);
+  if (why === undefined) throw new ProofError(`no reason is called ${reason}`);
+  const what = OUTCOMES.indexOf(outcome) + 1;
   return hash(
     Tag.receipt,
     bytes32(id),
     bytes20(payer),
     u8(lane),
-    u8(OUTCOMES.indexOf(outcome) + 1 + 16 * why),
+    why < 16 ? u8(what + 16 * why) : join(u8(what + REASON_FOLLOWS), u8(why)),
     termsBeyondId(receipt),
   );
 }

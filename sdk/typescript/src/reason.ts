@@ -41,3 +41,16 @@ export const REASON_NUMBERS: Readonly<Record<Reason, number>> = {
   payee_frozen: 11,
   storage_reserve: 15,
 };
+
+/** The number of a reason, if there can be one of that name. Those of later versions end in their number. */
+export function reasonNumber(name: string): number | undefined {
+  if (Object.hasOwn(REASON_NUMBERS, name)) return REASON_NUMBERS[name as Reason];
+  const number = Number(/^\w{1,60}_([1-9]\d{0,2})$/.exec(name)?.[1]);
+  return number < 256 && !Object.values(REASON_NUMBERS).includes(number) ? number : undefined;
+}
+
+/** A reason in plain words, also one of a later version. */
+export function explainReason(reason: Reason): string {
+  if (Object.hasOwn(REASONS, reason)) return REASONS[reason];
+  return `the network gives reason ${reasonNumber(reason)}, which this program is too old to explain`;
+}
