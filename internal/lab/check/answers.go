@@ -1,6 +1,7 @@
 package check
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -80,6 +81,10 @@ func (h *host) reply(e history.Exchange, id chain.ID, lastSlot chain.Slot, r *hi
 	if !wellFormed(id, r) {
 		h.violate(Verdicts, "an answer contradicts itself", "%s called %v %q, with scope %q and receipt %+v", e.Node, id, r.State, r.Scope, r.Receipt)
 		return
+	}
+	h.checkCaughtUp(e, r.AsOf.Seq)
+	if r.AsOf.Stale && (r.State == api.StatePending || r.State == api.StateProvisional) {
+		h.violate(Verdicts, "a stale node did not say unknown", "%s called %v %q", e.Node, id, r.State)
 	}
 	// What the node can have known to be final. Off the chain, only the chain's end bounds that.
 	onChain, known := h.checkAsOf(e, r.AsOf, chain.Provisional), h.tip()
@@ -162,15 +167,21 @@ func (h *host) status(t *history.Tip) {
 func (h *host) balance(b *history.Balance) {
 	h.figures.Balances++
 	r := &b.Result
+	h.checkCaughtUp(b.Exchange, r.AsOf.Seq)
+	if r.AsOf.Seq < b.NotBefore {
+		h.violate(HonestStream, "an answer is older than its question allowed", "%s answered as of partial block %d, and not %d", b.Node, r.AsOf.Seq, b.NotBefore)
+	}
 	if h.checkAsOf(b.Exchange, r.AsOf, r.Level) {
-		h.compareBalance(b.Node, accountAt{r.Account, r.AsOf.Seq}, r.Balance)
+		h.compareBalance(b.Node, accountAt{r.Account, r.AsOf.Seq}, funds{r.Balance, r.Held})
 	}
 	if r.Proof == nil {
 		return
 	}
-	if balance, block, err := r.Proof.Verify(h.network, r.Account); err != nil {
+	balance, block, err := r.Proof.Verify(h.network, r.Account)
+	standing, standingErr := r.Proof.VerifyStanding(r.Account)
+	if err := errors.Join(err, standingErr); err != nil {
 		h.violate(SoundLedger, "a balance's proof is false", "%s on %v: %v", b.Node, r.Account, err)
 	} else if block <= h.tip().Block {
-		h.compareBalance(b.Node+"'s proof", accountAt{r.Account, h.closingSeq(block)}, balance)
+		h.compareBalance(b.Node+"'s proof", accountAt{r.Account, h.closingSeq(block)}, funds{balance, standing.Held})
 	}
 }

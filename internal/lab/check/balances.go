@@ -9,8 +9,10 @@ import (
 type pastBalances struct {
 	// The accounts to note after a partial block, and at the end of a block.
 	bySeq, byBlock map[uint64][]chain.Address
-	noted          map[accountAt]chain.Amount
+	noted          map[accountAt]funds
 }
+
+type funds struct{ Balance, Held chain.Amount }
 
 type accountAt struct {
 	address chain.Address
@@ -18,7 +20,7 @@ type accountAt struct {
 }
 
 func newPastBalances() pastBalances {
-	return pastBalances{map[uint64][]chain.Address{}, map[uint64][]chain.Address{}, map[accountAt]chain.Amount{}}
+	return pastBalances{map[uint64][]chain.Address{}, map[uint64][]chain.Address{}, map[accountAt]funds{}}
 }
 
 func (b *pastBalances) expect(answer *api.Balance) {
@@ -36,13 +38,13 @@ func (b *pastBalances) note(m *model, h *chain.Header) {
 		addresses = append(addresses, b.byBlock[h.Block]...)
 	}
 	for _, address := range addresses {
-		b.noted[accountAt{address, h.Seq}] = m.Balance(m.number(address))
+		b.noted[accountAt{address, h.Seq}] = funds{m.Balance(m.number(address)), m.Held(m.number(address))}
 	}
 }
 
-func (c *checker) compareBalance(node string, at accountAt, balance chain.Amount) {
+func (c *checker) compareBalance(node string, at accountAt, balance funds) {
 	if want, noted := c.balances.noted[at]; !noted || balance != want {
 		c.violate(SoundLedger, "a balance differs from the model's",
-			"%s gave %v %v as of partial block %d, and the model %v", node, at.address, balance, at.seq, want)
+			"%s gave %v %+v as of partial block %d, and the model %+v", node, at.address, balance, at.seq, want)
 	}
 }

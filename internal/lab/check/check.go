@@ -16,7 +16,10 @@ var ErrIncomplete = errors.New("incomplete history")
 // The records of the chain, and those of what clients sent and were told.
 var (
 	chainKinds  = []history.Kind{history.KindOpening, history.KindLater, history.KindEpochs, history.KindPartial}
-	clientKinds = []history.Kind{history.KindSend, history.KindSubscribed, history.KindEvent, history.KindAnswer, history.KindBalance, history.KindTip}
+	clientKinds = []history.Kind{
+		history.KindSend, history.KindSubscribed, history.KindEvent, history.KindAnswer, history.KindBalance, history.KindTip,
+		history.KindUnsubscribed, history.KindProven, history.KindGovernance, history.KindEvidence,
+	}
 )
 
 // Files checks the histories of one run together. An error means that they
@@ -96,12 +99,13 @@ type checker struct {
 	roots          map[uint64]chain.Hash
 	lastStateBlock uint64
 
-	lastSend time.Time
-	balances pastBalances
-	shares   map[shareKey]map[uint32]int
-	verdicts verdicts
-	early    []early
-	upsets   upsets
+	lastSend    time.Time
+	balances    pastBalances
+	governances []pastGovernance
+	shares      map[shareKey]map[uint32]int
+	verdicts    verdicts
+	early       []early
+	upsets      upsets
 }
 
 func newChecker(limits Limits) *checker {
@@ -162,7 +166,7 @@ func (c *checker) describe(run *history.Run) error {
 
 // readClients is the third pass.
 func (c *checker) readClients(ctx context.Context, path string) error {
-	h := &host{checker: c, streams: map[uint32]*stream{}, finalsByNode: map[string]*timeline{}}
+	h := &host{checker: c, streams: map[uint32]*stream{}, finalsByNode: map[string]*timeline{}, lostDisks: lostDisks(c.faults)}
 	return read(ctx, path, among(append([]history.Kind{history.KindRun}, clientKinds...)), func(record history.Record) error {
 		switch r := record.(type) {
 		case *history.Run:
@@ -179,6 +183,14 @@ func (c *checker) readClients(ctx context.Context, path string) error {
 			h.balance(r)
 		case *history.Tip:
 			h.status(r)
+		case *history.Unsubscribed:
+			h.unsubscribed(r)
+		case *history.Proven:
+			h.proven(r)
+		case *history.Governance:
+			h.governance(r)
+		case *history.Evidence:
+			h.evidence(r)
 		}
 		return nil
 	})
@@ -187,8 +199,9 @@ func (c *checker) readClients(ctx context.Context, path string) error {
 // A host checks one history, whose times all come from one clock.
 type host struct {
 	*checker
-	ownClock hostClock
-	streams  map[uint32]*stream
+	ownClock  hostClock
+	streams   map[uint32]*stream
+	lostDisks map[string][]*history.Fault
 	// When any node, and when each node, was first heard to call a block final.
 	finals       timeline
 	finalsByNode map[string]*timeline

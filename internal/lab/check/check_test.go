@@ -99,7 +99,7 @@ func TestEachPlantedViolationIsCaught(t *testing.T) {
 				p.inRecords(r)
 			}
 			shared := p.limits
-			shared.SharedMachine = true
+			shared.SharedMachine = !p.tolerable
 			report := r.check(t, shared)
 			for _, report := range []*Report{report, r.check(t, p.limits)} {
 				if !slices.ContainsFunc(report.Violations, func(v Violation) bool { return v.Promise == p.promise && v.Rule == p.rule }) {

@@ -104,7 +104,8 @@ func (r *run) stall(stale bool) {
 
 // sendLater adds a send long after the chain's end.
 func (r *run) sendLater(after time.Duration) {
-	send := r.refuse(120, api.Refusef(api.CodeOverloaded, "full").After(time.Second))
+	send := r.refuse(120, api.Refusef(api.CodeBadSignature, "no"))
+	send.Invalid = true
 	send.Asked, send.Answered = send.Asked.Add(after), send.Answered.Add(after)
 }
 

@@ -30,6 +30,7 @@ func (c *checker) addPartial(p *history.Partial) (err error) {
 		}
 		c.opening, c.later = nil, nil
 		c.balances.note(c.model, c.tip())
+		c.noteGovernance(0)
 	}
 	if err := h.Follows(c.tip()); err != nil {
 		c.violate(Durable, "the final chain is not linked", "%v", err)
@@ -149,6 +150,7 @@ func (c *checker) execute(p *history.Partial, subs []*chain.SubBlock) {
 	}
 	c.partials = append(c.partials, executed)
 	c.checkState(&executed)
+	c.noteGovernance(h.Seq)
 	c.workers.start(func() { c.compareReceipts(p, receipts) })
 }
 

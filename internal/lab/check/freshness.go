@@ -54,6 +54,40 @@ func (h *host) checkCurrent(e history.Exchange, seq uint64) {
 	}
 }
 
+// checkCaughtUp checks an answer from a node that has come back with an old or empty disk. Calling it stale is no excuse.
+func (h *host) checkCaughtUp(e history.Exchange, seq uint64) {
+	for _, f := range h.lostDisks[e.Node] {
+		// A current node may lag, and so may one that has caught up with it.
+		if m, passed := h.finals.passed(seq, f.From.Add(-h.promised.stale)); passed && e.Asked.After(f.Until) {
+			h.violate(SafeReturn, "a node answered from an old disk", "%s answered as of partial block %d, although %d was final before it stopped", e.Node, seq, m.seq)
+		}
+	}
+}
+
+// lostDisks returns the faults after which each node came back with an old or empty disk.
+func lostDisks(faults []*history.Fault) map[string][]*history.Fault {
+	byNode := map[string][]*history.Fault{}
+	for _, f := range faults {
+		if (f.Do == history.DoWipe || f.Do == history.DoRewind) && !f.Until.IsZero() {
+			for _, node := range f.Nodes {
+				byNode[node] = append(byNode[node], f)
+			}
+		}
+	}
+	return byNode
+}
+
+// checkSilence checks how long before its end a subscription had its last event, heartbeats included. No other rule sees a stream that just stops.
+func (h *host) checkSilence(s *stream, until time.Time) {
+	from, silence := s.heard, until.Sub(s.heard)
+	if silence <= h.promised.verdict || slices.ContainsFunc(h.faults, func(f *history.Fault) bool {
+		return (slices.Contains(f.Nodes, s.node) || crosses(f, s.opened)) && covers(f, from, silence, h.recovery(f))
+	}) {
+		return
+	}
+	h.blame(silence <= h.outer.stale).violate(HonestStream, "a stream fell silent", "%v heard nothing for %v, %v into the run", s, silence, from.Sub(h.start))
+}
+
 // lateHeartbeats is how many old heartbeats in a row show a node at fault. One or
 // two may have been true when they were written, and then lain in a buffer.
 const lateHeartbeats = 3

@@ -16,11 +16,13 @@ type plant struct {
 	rule               string
 	inChain, inRecords func(r *run)
 	limits             Limits
+	// tolerable says that a starved machine could explain it.
+	tolerable bool
 	// also is a second promise that the flaw breaks. No other may be blamed.
 	also Promise
 }
 
-var plants = slices.Concat(chainPlants, streamPlants, answerPlants, transferPlants, moneyPlants)
+var plants = slices.Concat(chainPlants, streamPlants, answerPlants, transferPlants, moneyPlants, probePlants)
 
 var chainPlants = []plant{
 	{name: "lost tail", promise: Durable, rule: "something locked or final is not in the chain", also: Verdicts, inRecords: func(r *run) {

@@ -99,6 +99,18 @@ func (c *checker) majorityWithout(counts func(*history.Fault) bool) bool {
 	return c.network.Members()-len(down) >= c.network.Quorum()
 }
 
+// onlyOutages reports whether faults can be felt at this time, and none of them leaves a link or a node with less capacity.
+func (c *checker) onlyOutages(at time.Time) (some bool) {
+	for _, f := range c.faults {
+		if c.felt(f, at) {
+			if some = true; !takesOut(f) || f.Do == history.DoSlow {
+				return false
+			}
+		}
+	}
+	return some
+}
+
 // hindered reports whether, at this time, a fault can have kept news from a client that was connected as in the exchange.
 func (c *checker) hindered(e history.Exchange, at time.Time) bool {
 	return slices.ContainsFunc(c.faults, func(f *history.Fault) bool {

@@ -31,6 +31,9 @@ func (h *host) send(s *history.Send) {
 	if s.Asked.After(h.lastSend) {
 		h.lastSend = s.Asked
 	}
+	if s.Invalid && s.Reply != nil && s.Reply.Acceptance != nil {
+		h.violate(SoundLedger, "an invalid payment was accepted", "%v at %s", s.ID, s.Node)
+	}
 	var lastSlot chain.Slot
 	switch {
 	case s.Error != nil && s.Error.Refused():
@@ -73,27 +76,35 @@ func (c *checker) flag(s *history.Send, flags sendFlags) {
 	}
 }
 
-func (c *checker) acceptance(s *history.Send, a *api.Acceptance) {
+func (h *host) acceptance(s *history.Send, a *api.Acceptance) {
 	name, kept := laneMark{a.Lane, a.Mark}, false
-	c.flag(s, acceptedElsewhere)
-	for p := range c.paymentsOf(s.ID) {
-		if sub := &c.subBlocks[p.subBlock]; c.carries(p, s) && sub.laneMark == name && sub.lastSlot == a.LastSlot {
+	h.flag(s, acceptedElsewhere)
+	for p := range h.paymentsOf(s.ID) {
+		if sub := &h.subBlocks[p.subBlock]; h.carries(p, s) && sub.laneMark == name && sub.lastSlot == a.LastSlot {
 			p.sends, kept = p.sends|allowed, true
+			h.checkPrompt(s, h.headerOf(p).Slot)
 		}
 	}
 	switch {
 	case kept:
-	case c.included[name] || a.Lane != s.Lane:
-		c.violate(WholeSubBlocks, "a sub-block is not what its acceptance named",
+	case h.included[name] || a.Lane != s.Lane:
+		h.violate(WholeSubBlocks, "a sub-block is not what its acceptance named",
 			"%s accepted %v into lane %d's %v with last slot %d", s.Node, s.ID, a.Lane, a.Mark, a.LastSlot)
 	default:
-		c.figures.Dropped++
+		h.figures.Dropped++
 		drop := harmAt(harmDrop, s.Answered)
 		drop.lane = validatorName(a.Lane)
-		c.upset(drop, Included, "an accepted payment was dropped, without a fault",
+		h.upset(drop, Included, "an accepted payment was dropped, without a fault",
 			"%v in lane %d's %v with last slot %d", s.ID, a.Lane, a.Mark, a.LastSlot)
 	}
-	c.awaitVerdict(s, kept)
+	h.awaitVerdict(s, kept)
+}
+
+// checkPrompt checks that the slot which included a payment is no later than the one after its acceptance.
+func (h *host) checkPrompt(s *history.Send, included chain.Slot) {
+	if accepted := h.ownClock.slotAt(s.Answered); included > accepted+1 {
+		h.upset(harmTo(s, harmDrop, s.Answered), Included, "a payment missed the next block, without a fault", "%v, accepted in slot %d, is in slot %d", s.ID, accepted, included)
+	}
 }
 
 // refusal checks that an error was called for, and says truly what to do.
@@ -115,6 +126,8 @@ func (h *host) refusal(s *history.Send, e *api.Error) {
 	case e.Code == api.CodeNonceTooLow && h.settlement(s.ID) != nil:
 	case busy && !h.limits.Strict:
 		h.figures.Excused++
+	case e.Code == api.CodeOverloaded && h.onlyOutages(s.Answered):
+		h.blame(true).violate(HonestRefusals, "an outage was taken for an overload", evidence, s.Node, s.ID, e)
 	case e.Code == api.CodeExpiryTooFar && expiry.Sub(s.Asked) > chain.MaxLifetime-clockSlack:
 	case saysExpired && expiry.Sub(s.Answered) < clockSlack:
 		if s.Asked.Sub(expiry) > h.outer.stale && h.settlement(s.ID) != nil {

@@ -24,6 +24,8 @@ type stream struct {
 	lateHeartbeats, veryLateHeartbeats int
 	// fled is when it last left a node that a fault had struck.
 	fled time.Time
+	// heard is when its subscription began, or last had an event.
+	heard time.Time
 }
 
 type shown struct {
@@ -57,10 +59,16 @@ func (h *host) subscribed(r *history.Subscribed) error {
 	if h.hindered(s.opened, r.Asked) {
 		s.fled = r.Answered
 	}
-	s.node, s.opened, s.filter = r.Node, r.Exchange, h.newFilter(&r.Params)
+	s.node, s.opened, s.filter, s.heard = r.Node, r.Exchange, h.newFilter(&r.Params), r.Answered
 	s.lateHeartbeats, s.veryLateHeartbeats = 0, 0
 	h.checkAsOf(r.Exchange, r.Result.AsOf, chain.Provisional)
 	return nil
+}
+
+func (h *host) unsubscribed(r *history.Unsubscribed) {
+	if s := h.streams[r.Subscriber]; s != nil {
+		h.checkSilence(s, r.At)
+	}
 }
 
 func (h *host) event(e *history.Event) error {
@@ -69,6 +77,7 @@ func (h *host) event(e *history.Event) error {
 		return fmt.Errorf("%w: subscriber %d has events but no subscription", ErrIncomplete, e.Subscriber)
 	}
 	h.figures.Events++
+	s.heard = e.At
 	if e.Type != api.EventHeartbeat {
 		s.lateHeartbeats, s.veryLateHeartbeats = 0, 0
 	}

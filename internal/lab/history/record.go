@@ -28,6 +28,10 @@ const (
 	KindPartial
 	KindEpochs
 	KindLater
+	KindUnsubscribed
+	KindProven
+	KindGovernance
+	KindEvidence
 )
 
 var kinds = []struct {
@@ -46,6 +50,11 @@ var kinds = []struct {
 	KindPartial:    {"partial", func() Record { return new(Partial) }},
 	KindEpochs:     {"epochs", func() Record { return new(Epochs) }},
 	KindLater:      {"later", func() Record { return new(Later) }},
+
+	KindUnsubscribed: {"unsubscribed", func() Record { return new(Unsubscribed) }},
+	KindProven:       {"proven", func() Record { return new(Proven) }},
+	KindGovernance:   {"governance", func() Record { return new(Governance) }},
+	KindEvidence:     {"evidence", func() Record { return new(Evidence) }},
 }
 
 // A Run describes the network, and the host whose clock gave the history's times.
@@ -94,7 +103,27 @@ type Answer struct {
 // A Balance is one kestrel_balance.
 type Balance struct {
 	Exchange
-	Result api.Balance `json:"result"`
+	// NotBefore is the question's.
+	NotBefore uint64      `json:"not_before,omitzero"`
+	Result    api.Balance `json:"result"`
+}
+
+// A Proven is one kestrel_payment that asked for a proof, with its whole result.
+type Proven struct {
+	Exchange
+	Result api.Payment `json:"result"`
+}
+
+// A Governance is one kestrel_governance.
+type Governance struct {
+	Exchange
+	Result api.Governance `json:"result"`
+}
+
+// An Evidence is one kestrel_evidence.
+type Evidence struct {
+	Exchange
+	Result api.EvidenceList `json:"result"`
 }
 
 // A Tip is one kestrel_status.
@@ -111,6 +140,12 @@ type Subscribed struct {
 	Subscriber uint32              `json:"subscriber"`
 	Params     api.SubscribeParams `json:"params"`
 	Result     api.Subscription    `json:"result"`
+}
+
+// Unsubscribed is the end of a subscriber's latest subscription, whichever side ended it.
+type Unsubscribed struct {
+	Subscriber uint32    `json:"subscriber"`
+	At         time.Time `json:"at"`
 }
 
 // A Fault is something that was done to nodes on purpose.
@@ -243,3 +278,15 @@ func (*Epochs) Kind() Kind { return KindEpochs }
 
 // Kind implements Record.
 func (*Later) Kind() Kind { return KindLater }
+
+// Kind implements Record.
+func (*Unsubscribed) Kind() Kind { return KindUnsubscribed }
+
+// Kind implements Record.
+func (*Proven) Kind() Kind { return KindProven }
+
+// Kind implements Record.
+func (*Governance) Kind() Kind { return KindGovernance }
+
+// Kind implements Record.
+func (*Evidence) Kind() Kind { return KindEvidence }

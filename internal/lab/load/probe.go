@@ -19,6 +19,8 @@ const (
 	probePatience   = 5 * time.Second
 	hostileInterval = 500 * time.Millisecond
 	mostSamples     = 1024
+	// One probe in so many also asks for proofs, the governance and evidence.
+	rareQuestions = 4
 )
 
 // A sample is a purchase to ask about.
@@ -92,9 +94,29 @@ func (l *Load) probe(ctx context.Context, n *node) {
 		Account: l.address([]uint32{about.payer, about.payee}[rand.IntN(2)]),
 		Level:   chain.Provisional + rand.N(chain.Final),
 	}
+	if rand.IntN(rareQuestions) == 0 {
+		question.NotBefore, question.Proof = status.AsOf.Seq+1, question.Level == chain.Final
+		l.askRarely(ctx, n, about.id)
+	}
 	var balance api.Balance
 	if exchange, err := n.call(ctx, api.MethodBalance, question, &balance); err == nil {
-		l.history.Write(&history.Balance{Exchange: exchange, Result: balance})
+		l.history.Write(&history.Balance{Exchange: exchange, NotBefore: question.NotBefore, Result: balance})
+	}
+}
+
+// askRarely asks the questions whose answers are large.
+func (l *Load) askRarely(ctx context.Context, n *node, id chain.ID) {
+	var payment api.Payment
+	if exchange, err := n.call(ctx, api.MethodPayment, api.PaymentParams{ID: id, Proof: true}, &payment); err == nil {
+		l.history.Write(&history.Proven{Exchange: exchange, Result: payment})
+	}
+	var governance api.Governance
+	if exchange, err := n.call(ctx, api.MethodGovernance, nil, &governance); err == nil {
+		l.history.Write(&history.Governance{Exchange: exchange, Result: governance})
+	}
+	var evidence api.EvidenceList
+	if exchange, err := n.call(ctx, api.MethodEvidence, nil, &evidence); err == nil {
+		l.history.Write(&history.Evidence{Exchange: exchange, Result: evidence})
 	}
 }
 

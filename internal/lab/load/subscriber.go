@@ -94,6 +94,7 @@ func (s *subscriber) followOn(ctx context.Context, n *node, conn *client.Conn) {
 	// Once this has the lock, no event is being handled, and no more will be.
 	s.mu.Lock()
 	cancel()
+	s.history.Write(&history.Unsubscribed{Subscriber: s.number, At: time.Now()})
 	s.mu.Unlock()
 	conn.Unsubscribe(result.Subscription)
 }

@@ -1,0 +1,120 @@
+package check
+
+import (
+	"testing"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/lab/history"
+)
+
+// prove adds the true answer, with its proof, that a payment of partial block 35 is final.
+func (r *run) prove() *api.Payment {
+	w, receipts := r.wholes[35], r.receipts[35]
+	var leaves []chain.Hash
+	for i := range receipts {
+		leaves = append(leaves, receipts[i].Leaf())
+	}
+	proven := &history.Proven{Exchange: exchange("r9", 40), Result: api.Payment{
+		ID: receipts[ordinary].ID, State: api.StateFinal, AsOf: r.asOf(40),
+		Receipt: &api.Receipt{Receipt: receipts[ordinary], Seq: w.Seq, Block: w.Block, Part: w.Part, Time: api.TimeOf(w.Slot)},
+		Proof:   &chain.ReceiptProof{Anchor: *r.partial(35).Anchor, Path: chain.NewTree(leaves).Path(ordinary)},
+	}}
+	r.add(proven)
+	return &proven.Result
+}
+
+// govern adds the true governance state.
+func (r *run) govern() *chain.Governance {
+	state := r.network.OpeningGovernance()
+	r.add(&history.Governance{Exchange: exchange("r9", 40), Result: api.Governance{Governance: state, AsOf: r.asOf(40)}})
+	return state
+}
+
+// hang leaves subscriber 0 without any event after partial block 20, until it leaves so much later.
+func (r *run) hang(silence time.Duration) {
+	r.add(&history.Subscribed{Exchange: exchange("r8", 20), Subscriber: 8, Result: api.Subscription{AsOf: r.asOf(20)}})
+	r.add(&history.Unsubscribed{Subscriber: 8, At: timeOf(20).Add(silence)})
+}
+
+// answerAfterWipe adds an answer that calls itself stale, from a node that has lost its disk.
+func (r *run) answerAfterWipe(asOf uint64) {
+	r.fault("wipe", 80, 90, "v2")
+	old := r.balance("v2", 91, asOf)
+	old.Result.AsOf.Stale = true
+	r.add(old)
+}
+
+func (r *run) refuseAsOverloaded() {
+	r.refuse(33, api.Refusef(api.CodeOverloaded, "full").After(time.Second))
+}
+
+func TestTrueAnswersToProbesPass(t *testing.T) {
+	r := newRun().play()
+	r.prove()
+	r.govern()
+	r.add(&history.Evidence{Exchange: exchange("r9", 40)})
+	r.hang(time.Second)
+	r.answerAfterWipe(75)
+	r.fault("vanish", 30, 100, "r8")
+	r.hang(9 * time.Second)
+	r.fault("throttle", 30, 40, "v0")
+	r.refuseAsOverloaded()
+	if report := r.check(t, Limits{Strict: true}); len(report.Violations) > 0 || report.Figures.Proofs != 1 {
+		t.Fatal(report)
+	}
+}
+
+const falseLevel = "a receipt's proof does not show its level"
+
+var probePlants = []plant{
+	{name: "no proof", promise: Durable, rule: falseLevel, inRecords: func(r *run) { r.prove().Proof = nil }},
+	{name: "empty proof", promise: Durable, rule: falseLevel, inRecords: func(r *run) { r.prove().Proof = &chain.ReceiptProof{} }},
+	{name: "proof of a lower level", promise: Durable, rule: falseLevel, inRecords: func(r *run) { r.prove().Proof.Certificate = nil }},
+	{name: "false time of a receipt", promise: SoundLedger, rule: "a receipt differs from the signed payment", inRecords: func(r *run) {
+		r.prove().Receipt.Time += 500
+	}},
+	{name: "false proof of a balance", promise: SoundLedger, rule: "a balance's proof is false", inRecords: func(r *run) {
+		b := r.balance("r9", 40, 40)
+		b.Result.Proof = &chain.BalanceProof{Anchor: *r.partial(35).Anchor}
+		r.add(b)
+	}},
+	{name: "false held amount", promise: SoundLedger, rule: "a balance differs from the model's", inRecords: func(r *run) {
+		find(r, func(b *history.Balance) bool { return b.Result.AsOf.Seq == 40 }).Result.Held++
+	}},
+	{name: "false supply", promise: SoundLedger, rule: "the governance differs from the model's", inRecords: func(r *run) { r.govern().Supply++ }},
+	{name: "false unit", promise: SoundLedger, rule: "the governance differs from the model's", inRecords: func(r *run) { r.govern().Unit = 10 }},
+	{name: "evidence", promise: SafeReturn, rule: "a validator signed conflicting things", inRecords: func(r *run) {
+		r.add(&history.Evidence{Exchange: exchange("r9", 40), Result: api.EvidenceList{Evidence: []api.Evidence{{Kind: "vote"}}}})
+	}},
+	{name: "not_before ignored", promise: HonestStream, rule: "an answer is older than its question allowed", inRecords: func(r *run) {
+		find(r, func(b *history.Balance) bool { return b.Result.AsOf.Seq == 40 }).NotBefore = 41
+	}},
+	{name: "stream that hangs for good", promise: HonestStream, rule: "a stream fell silent", inRecords: func(r *run) { r.hang(9 * time.Second) }},
+	{name: "stream that hangs briefly", promise: HonestStream, rule: "a stream fell silent", tolerable: true, inRecords: func(r *run) { r.hang(2 * time.Second) }},
+	{name: "stale and pending", promise: Verdicts, rule: "a stale node did not say unknown", inRecords: func(r *run) {
+		r.answer(40, 0, history.Reply{ID: r.pay(33, 0, 5).ID, State: api.StatePending})
+		find(r, func(*history.Answer) bool { return true }).Reply.AsOf.Stale = true
+	}},
+	{name: "stale answer from an empty disk", promise: SafeReturn, rule: "a node answered from an old disk", inRecords: func(r *run) { r.answerAfterWipe(0) }},
+	{name: "invalid payment accepted", promise: SoundLedger, rule: "an invalid payment was accepted", inRecords: func(r *run) {
+		r.send(33, ordinary).Invalid = true
+	}},
+	{name: "payment that misses the next block", promise: Included, rule: "a payment missed the next block, without a fault", also: Verdicts, inRecords: func(r *run) {
+		send := r.send(33, ordinary)
+		send.Asked, send.Answered = send.Asked.Add(-2*time.Second), send.Answered.Add(-2*time.Second)
+	}},
+	{
+		name: "outage called an overload", promise: HonestRefusals, rule: "an outage was taken for an overload", limits: Limits{Strict: true}, tolerable: true,
+		inRecords: func(r *run) {
+			r.fault("kill", 30, 40, "v0")
+			r.refuseAsOverloaded()
+		},
+	},
+	{name: "epoch that outlasts its act", promise: Durable, rule: "an epoch does not end with the block that changed the validators", also: SoundLedger, inChain: func(r *run) {
+		r.acts(func(chain.Address) (chain.Change, uint64, chain.PrivateKey) {
+			return &chain.SetValidators{NewEpoch: chain.NewEpoch{Epoch: 1, Protocol: chain.LatestProtocol}, Follows: r.network.CommitteeOf(0).BegunBy()}, 0, operatorKey
+		})
+	}},
+}
