@@ -50,7 +50,6 @@ var layers = map[string][]string{
 	"maps":                 {},
 	"scenarios":            {},
 	"web":                  {},
-	"audit":                {},
 }
 
 // pure code gets the time, its messages and its disk from its caller, so a simulation can run it.

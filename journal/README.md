@@ -157,6 +157,7 @@ Bugs have [a journal of their own](bugs/README.md).
 | [clock-and-reboot-faults](clock-and-reboot-faults.md) | Wrong clocks and rebooted hosts in `bench`, and why a wrong clock excuses nothing. |
 | [damaged-archives](damaged-archives.md) | What `verify` did with each kind of damage to a data folder. |
 | [scorecard](scorecard.md) | A simulator's judge that counts every kind of miss and times verdicts at current nodes, and a table that knows its noise. |
+| [one-checker](one-checker.md) | The audit's planted lies against `lab/check`, the rules that were ported, and what its deletion cost. |
 | [audit-excuses](audit-excuses.md) | When the audit accepts `overloaded` and an early `expired`. |
 | [intermittent-tests](intermittent-tests.md) | Sixty thousand runs of the tests, and the bugs behind their rare failures. |
 | [bug-scripts](bug-scripts.md) | Why the scripts that showed bugs were deleted, and what their last run found. |

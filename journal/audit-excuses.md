@@ -2,7 +2,7 @@
 
 The review of e559b21 failed runs for two things that are not promised. Any `overloaded` after a fault was a finding, though promise 9 asks for
 refusals beyond capacity. And `expired` was judged by the wallet's clock, though expiry goes by the chain's time, which is the majority's.
-[The new rules](../audit/PROMISES.md#one-excuse) excuse only what was measured or done outside the nodes.
+The new rules excuse only what was measured or done outside the nodes.
 The excuse for clocks has since been removed, when chain time stopped following the wall clocks: see [clock-and-reboot-faults](clock-and-reboot-faults.md).
 
 **Overload.** A fixed allowance after each halt would excuse refusals at any load, and one that waits for all that was offered to drain counts

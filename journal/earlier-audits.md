@@ -1,9 +1,9 @@
 # A review of acts, epochs, clocks and bad links
 
-These are the audit's reports from before 0.1.0, the latest first. [The present one](../audit/REPORT.md) is beside its code.
+These are the audit's reports from before 0.1.0, the latest first. The present one is beside its code.
 
 This is an independent review of commit **7bce607**, on one shared 32-core machine. The recorder and checker were extended from the documents alone; the nodes' source was
-read only to [review changed tests](#changed-fault-tests). [PROMISES.md](../audit/PROMISES.md) lists the promises and how each is checked. No run was made twice on one commit.
+read only to [review changed tests](#changed-fault-tests). PROMISES.md lists the promises and how each is checked. No run was made twice on one commit.
 
 **Of 356,207 payments and acts in the last three runs none was lost, reverted, repeated or forged. But two balances were wrongly passed off as current (finding 1).**
 Two of the three runs fail the checker: one for that, and both on time or refusals.
@@ -93,7 +93,7 @@ Eleven loaded weathers, among them `overload-links`, `shrink` and `thin`, are st
 # The review after the last fixes
 
 This repeats runs B and C of [the review below](#an-independent-review) on commit **467052d**, with the same seeds and loads. It was made by another reviewer,
-again without reading the nodes' source. Each run was made once, and no rule was changed. [PROMISES.md](../audit/PROMISES.md) lists the promises and how each is checked.
+again without reading the nodes' source. Each run was made once, and no rule was changed. PROMISES.md lists the promises and how each is checked.
 
 **Of 11,352,358 payments on 40 machines none was lost, reverted, repeated or forged, and nothing stale was passed off as current. But both runs still fail the audit's checker:**
 a connected majority stood still for up to 4.1 s, or 4.5 s under wrong clocks, and refusals outlasted a rush by up to half a second.
@@ -171,7 +171,7 @@ Runs D and E, so neither a sustained overload nor old disks on 40 machines; and 
 # An independent review
 
 This is a review of commit **f90f54a** on 40 machines and on one, made from outside without reading the nodes' source. It does not cover later commits.
-[PROMISES.md](../audit/PROMISES.md) lists the promises and how each is checked.
+PROMISES.md lists the promises and how each is checked.
 
 **Of 16,459,866 payments on 40 machines none was lost, reverted, repeated or forged, and nothing stale was passed off as current. But promises 1 and 9 are not kept in full:**
 a connected majority stood still for up to 5.2 s, and a few validators refused as `overloaded` within capacity.
@@ -228,7 +228,7 @@ These also fail the runs.
 
 ## The two replaced rules
 
-Commit 1c0d598 gave the checker two excuses, of which [the one for overload](../audit/PROMISES.md#one-excuse) remains. **Both old rules were wrong.** Promise 9 asks for refusals beyond capacity,
+Commit 1c0d598 gave the checker two excuses, of which the one for overload remains. **Both old rules were wrong.** Promise 9 asks for refusals beyond capacity,
 and expiry goes by the chain's time, which is the majority's.
 
 - The rule on clocks is as strict about what is promised. A minority's clocks excuse nothing, and a false no fails as before.

@@ -13,7 +13,7 @@ func TestKestreldHoldsNoneOfTheLab(t *testing.T) {
 	if err != nil || !strings.Contains(string(listed), "kestrel/internal/node/validator\n") {
 		t.Fatalf("go list: %v\n%s", err, listed)
 	}
-	unwanted := regexp.MustCompile(`(?m)^(kestrel/(internal/lab|audit)/.*|.*/(netem|memnet)|gonum\.org/.*|.*/go-fonts/.*|testing|pgregory\.net/rapid)$`)
+	unwanted := regexp.MustCompile(`(?m)^(kestrel/internal/lab/.*|.*/(netem|memnet)|gonum\.org/.*|.*/go-fonts/.*|testing|pgregory\.net/rapid)$`)
 	for _, name := range unwanted.FindAllString(string(listed), -1) {
 		t.Errorf("kestreld links %s", name)
 	}
