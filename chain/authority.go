@@ -152,6 +152,9 @@ func (r *Receipt) appendSpending(parts []Part, state View) []Part {
 	if r.IsPlain() && r.Amount > 0 {
 		return append(parts, Part{r.Payee, r.Amount})
 	}
+	if r.saleTerms().fence == Withdrawal { // It spends nothing, but a key may call off only what it could have paid.
+		return append(parts, Part{r.Payee, 0})
+	}
 	if spending := r.Kind().Spending; spending != nil {
 		return append(parts, spending(state, r)...)
 	}

@@ -46,3 +46,18 @@ func (f *fields) address() (a Address) {
 	f.fill(a[:])
 	return a
 }
+
+// fence reads one that is there, and so is not zero.
+func (f *fields) fence() Fence {
+	fence := Fence(f.uint32())
+	f.require(fence != 0)
+	return fence
+}
+
+// lastFence reads one that may end the details.
+func (f *fields) lastFence() Fence {
+	if f.rest == "" {
+		return 0
+	}
+	return f.fence()
+}

@@ -9,7 +9,7 @@ import (
 // A KeyAction is a way to change who has a say over an account. Its value is the code of its kind of payment.
 type KeyAction uint8
 
-// The actions. The account's own keys sign the first four, and its guardian the others.
+// The actions. The account's guardian signs StopAccount, ResumeAccount and RecoverAccount, and its own keys the others.
 const (
 	// AuthorizeKey adds a key, or replaces what it may do.
 	AuthorizeKey KeyAction = iota + 24
@@ -23,6 +23,8 @@ const (
 	ResumeAccount
 	// RecoverAccount makes one key take the place of all, after the delay.
 	RecoverAccount
+	// KeepOnlyKeys removes every key but its signer and those that it names, any other guardian, and all that is pending.
+	KeepOnlyKeys
 )
 
 // The fields of a key change, in the order in which its details hold them.
@@ -31,6 +33,7 @@ const (
 	hasKey
 	hasGrant
 	hasGuardian
+	hasKeep
 )
 
 // What only takes authority away names no version, so that no thief can fend it off with other changes.
@@ -45,13 +48,14 @@ var keyActions = [...]struct {
 	StopAccount:    {"stop_account", 0},
 	ResumeAccount:  {"resume_account", hasVersion},
 	RecoverAccount: {"recover_account", hasVersion | hasKey},
+	KeepOnlyKeys:   {"keep_only_keys", hasGuardian | hasKeep},
 }
 
-func (a KeyAction) known() bool { return AuthorizeKey <= a && a <= RecoverAccount }
+func (a KeyAction) known() bool { return AuthorizeKey <= a && a <= KeepOnlyKeys }
 
 func (a KeyAction) has(field uint8) bool { return keyActions[a].fields&field != 0 }
 
-func (a KeyAction) byGuardian() bool { return a >= StopAccount }
+func (a KeyAction) byGuardian() bool { return StopAccount <= a && a <= RecoverAccount }
 
 // MaxGuardianDelay is the longest that a recovery can take.
 const MaxGuardianDelay = 366 * 24 * time.Hour
@@ -65,6 +69,7 @@ type KeyChange struct {
 	Key      Address  `json:"key,omitzero"`
 	Grant    Grant    `json:"grant,omitzero"`
 	Guardian Guardian `json:"guardian,omitzero"`
+	Keep     []KeyTag `json:"keep,omitempty"`
 }
 
 // NeedsVersion reports whether the change must name the keyring's version.
@@ -97,6 +102,9 @@ func (p Purchase) WithKeyChange(c KeyChange) (Purchase, error) {
 	if c.Action.has(hasGuardian) {
 		data = c.Guardian.append(data)
 	}
+	if c.Action.has(hasKeep) {
+		data = appendKeyTags(data, c.Keep)
+	}
 	return p.withDetails(c.Action.kind(), data)
 }
 
@@ -125,6 +133,9 @@ func readKeyChange(action KeyAction, details string) (KeyChange, error) {
 	if action.has(hasGuardian) {
 		c.Guardian.read(d)
 	}
+	if action.has(hasKeep) {
+		c.Keep = readKeyTags(d)
+	}
 	return c, d.Finish()
 }
 
@@ -134,6 +145,8 @@ func (c *KeyChange) check(account Address) error {
 		return errors.New("no key has the zero address")
 	case c.Action.has(hasGrant):
 		return c.Grant.Check()
+	case len(c.Keep) > MaxKeys:
+		return fmt.Errorf("at most %d keys can be kept beside the one that signs", MaxKeys)
 	case c.Guardian == Guardian{}:
 	case c.Guardian.Account == account || c.Guardian.Account == Address{}:
 		return errors.New("a guardian must be another account")
@@ -163,6 +176,12 @@ func (c KeyChange) Describe() string {
 		return "resumed by the guardian"
 	case RecoverAccount:
 		return fmt.Sprintf("recovery to key %v begun by the guardian", c.Key)
+	case KeepOnlyKeys:
+		guardian := "no guardian"
+		if c.Guardian != (Guardian{}) {
+			guardian = fmt.Sprintf("the guardian %v", c.Guardian.Account)
+		}
+		return fmt.Sprintf("kept only the signing key, %d more and %s", len(c.Keep), guardian)
 	}
 	return ""
 }

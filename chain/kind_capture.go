@@ -34,16 +34,21 @@ type Capture struct {
 	// theirs, so a capture whose dues another has changed meanwhile is declined, and overpays nobody.
 	// From version 4, a part that the hold lacks must be raised.
 	Raised int `json:"raised,omitzero"`
+	// Fence is the one that stands for the hold, or zero on a chain that has no fences.
+	Fence Fence `json:"fence,omitzero"`
+	// Held, unless it is zero, must be what is left of the hold. So a node that understates that gets a capture of all declined. It needs a Fence.
+	Held Amount `json:"held,omitzero"`
 }
 
 var captureKind = Kind{
-	Name: "capture", Code: captureCode, Right: MayCapture, MaxDetails: holdNameSize + 1 + maxPartsSize,
+	Name: "capture", Code: captureCode, Right: MayCapture, MaxDetails: holdNameSize + 1 + maxPartsSize + 4 + 8,
 	WellFormed: func(details string) bool {
 		_, ok := readCapture(details)
 		return ok
 	},
 	Allowed:  func(r Rules) bool { return r.Holds },
 	Check:    checkCapture,
+	CheckIn:  checkFenceIn,
 	Spending: partsBeyondHold,
 	Execute:  executeCapture,
 	Describe: func(r *Receipt) string { return "capture of " + r.captureTerms().hold.String() },
@@ -55,9 +60,13 @@ var captureKind = Kind{
 
 // A release gives all that is left of a hold back to its payer. The hold's payee signs it, and its amount is zero.
 var releaseKind = Kind{
-	Name: "release", Code: releaseCode, Right: MayCapture, MaxDetails: holdNameSize,
-	WellFormed: func(details string) bool { return len(details) == holdNameSize },
-	Allowed:    func(r Rules) bool { return r.Holds },
+	Name: "release", Code: releaseCode, Right: MayCapture, MaxDetails: holdNameSize + 4,
+	WellFormed: func(details string) bool {
+		_, ok := readRelease(details)
+		return ok
+	},
+	CheckIn: checkFenceIn,
+	Allowed: func(r Rules) bool { return r.Holds },
 	Check: func(p *Purchase) error {
 		if p.Amount != 0 {
 			return errors.New("a release pays nothing, so its amount must be zero")
@@ -83,12 +92,21 @@ func (p Purchase) WithCapture(c Capture) (_ Purchase, err error) {
 	if c.KeepOpen {
 		flags |= captureKeepsOpen
 	}
-	return p.withDetails(&captureKind, appendParts(slices.Concat(c.Hold[:], c.From[:], []byte{flags}), c.Parts))
+	data := appendParts(slices.Concat(c.Hold[:], c.From[:], []byte{flags}), c.Parts)
+	if c.Fence != 0 {
+		data = be.AppendUint64(c.Fence.append(data), uint64(c.Held))
+	}
+	return p.withDetails(&captureKind, data)
 }
 
 // WithRelease turns a plain purchase of nothing into the release of the hold that an account has placed.
 func (p Purchase) WithRelease(hold ID, from Address) (Purchase, error) {
-	return p.withDetails(&releaseKind, append(hold[:], from[:]...))
+	return p.WithFencedRelease(hold, from, 0)
+}
+
+// WithFencedRelease is WithRelease with the fence that stands for the hold.
+func (p Purchase) WithFencedRelease(hold ID, from Address, fence Fence) (Purchase, error) {
+	return p.withDetails(&releaseKind, fence.append(append(hold[:], from[:]...)))
 }
 
 // IsCapture reports whether the purchase takes money of a hold.
@@ -100,7 +118,7 @@ func (p *Purchase) IsRelease() bool { return p.Details.code() == releaseCode }
 // Capture undoes WithCapture and WithRelease. It is zero for any other kind of purchase.
 func (p *Purchase) Capture() Capture {
 	terms := p.captureTerms()
-	return Capture{Hold: terms.hold, From: terms.from, Parts: terms.parts.list(), KeepOpen: terms.keepOpen, Raised: terms.raised}
+	return Capture{Hold: terms.hold, From: terms.from, Parts: terms.parts.list(), KeepOpen: terms.keepOpen, Raised: terms.raised, Fence: terms.fence, Held: terms.held}
 }
 
 // Source returns the account whose money the purchase is about: its payer, or for a capture and a release the hold's.
@@ -118,6 +136,8 @@ type captureTerms struct {
 	keepOpen bool
 	raised   int
 	parts    encodedParts
+	fence    Fence
+	held     Amount
 }
 
 // exactAndRaised divides the parts into those that may not exceed their due, and those that may.
@@ -134,10 +154,19 @@ func (t *captureTerms) hasStrayPart(hold *Hold) bool {
 }
 
 func (p *Purchase) captureTerms() (terms captureTerms) {
-	if p.IsCapture() || p.IsRelease() {
-		terms, _ = readCapture(p.Details.Data()) // A release ends after the hold's name.
+	if p.IsCapture() {
+		terms, _ = readCapture(p.Details.Data())
+	} else if p.IsRelease() {
+		terms, _ = readRelease(p.Details.Data())
 	}
 	return terms
+}
+
+func readRelease(details string) (terms captureTerms, ok bool) {
+	f := fields{rest: details}
+	f.fill(terms.hold[:])
+	terms.from, terms.fence = f.address(), f.lastFence()
+	return terms, f.done()
 }
 
 func readCapture(details string) (terms captureTerms, ok bool) {
@@ -146,6 +175,9 @@ func readCapture(details string) (terms captureTerms, ok bool) {
 	terms.from = f.address()
 	flags := f.uint8()
 	terms.keepOpen, terms.raised, terms.parts = flags&captureKeepsOpen != 0, int(flags>>captureRaisedShift), f.parts()
+	if terms.fence = f.lastFence(); terms.fence != 0 {
+		terms.held = Amount(f.uint64())
+	}
 	return terms, f.done() && terms.raised <= terms.parts.len()
 }
 
@@ -167,7 +199,8 @@ func checkCapture(p *Purchase) error {
 	return cmp.Or(checkHoldName(p), checkPaidParts(p, terms.parts))
 }
 
-// namedHold returns the open hold that a capture or a release is about, if that is between the same two accounts.
+// namedHold returns the open hold that a capture or a release is about, if that is its signer's.
+// One that names no fence must also name the hold's payer rightly.
 func namedHold(l View, r *Receipt) (Hold, bool) {
 	terms := r.captureTerms()
 	record, found := l.Record(HoldKey(terms.hold))
@@ -175,7 +208,7 @@ func namedHold(l View, r *Receipt) (Hold, bool) {
 		return Hold{}, false
 	}
 	hold, err := ReadHold(record)
-	return hold, err == nil && hold.Payer == terms.from && hold.Payee == r.Payee
+	return hold, err == nil && (hold.Payer == terms.from || terms.fence != 0) && hold.Payee == r.Payee
 }
 
 // partsBeyondHold returns what a capture gives away of the payee's own money: its parts, less those that the hold demands.
@@ -199,7 +232,15 @@ func executeCapture(l Ledger, r *Receipt) (Outcome, Reason) {
 		return Void, 0 // It has overtaken its hold. Its id stays unused, so it can be sent again.
 	case !open:
 		return Declined, HoldClosed
-	case r.IsCapture() && hold.Fits(&r.Purchase) != nil, l.Place().Committee.Version().Rules().OwnPartsAreRaised && terms.hasStrayPart(&hold):
+	}
+	rules := l.Place().Committee.Version().Rules()
+	if rules.FencesDeclines {
+		if reason := barByFence(l, HoldFenceKey(hold.ID, hold.Payee), terms.fence); reason != 0 {
+			return Declined, reason
+		}
+	}
+	misread := terms.from != hold.Payer || terms.held != 0 && terms.held != hold.Held
+	if misread || r.IsCapture() && hold.Fits(&r.Purchase) != nil || rules.OwnPartsAreRaised && terms.hasStrayPart(&hold) {
 		return Declined, CaptureMismatch
 	}
 	taken := r.Total()

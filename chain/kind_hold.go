@@ -22,6 +22,7 @@ var holdKind = Kind{
 	},
 	Allowed: func(r Rules) bool { return r.Holds },
 	Check:   checkHold,
+	CheckIn: checkFenceIn,
 	Execute: executeHold,
 	Spending: func(_ View, r *Receipt) []Part {
 		terms := r.saleTerms()
@@ -63,6 +64,9 @@ func executeHold(l Ledger, r *Receipt) (Outcome, Reason) {
 		Until: terms.holdUntil, Amount: terms.held, Held: terms.held, Parts: terms.parts.list(), Unit: l.Governance().Unit,
 	}
 	if slices.ContainsFunc(hold.Parts, hold.isOdd) {
+		if l.Place().Committee.Version().Rules().FencesDeclines { // A decline that fences must show that the request is unpaid.
+			return Declined, cmp.Or(passAttempt(l, r), OddAmount)
+		}
 		return Declined, OddAmount
 	}
 	l.Put(hold.record(l.Buffer()))

@@ -31,6 +31,9 @@ func (a KeyAction) kind() *Kind {
 	if a.byGuardian() {
 		kind.Right = MayGuard
 	}
+	if a == KeepOnlyKeys {
+		kind.MaxDetails, kind.Allowed = len(Address{})+4+1+MaxKeys*len(KeyTag{}), func(r Rules) bool { return r.KeepsOnlyKeys }
+	}
 	return kind
 }
 
@@ -117,7 +120,7 @@ func executeKeyChange(l Ledger, r *Receipt) (Outcome, Reason) {
 	state, change := keysOf(l), r.KeyChange()
 	stored := state.storedRing(r.Payee)
 	ring, rules := stored.At(state.now), state.version.Rules()
-	if rules.RevokesDescendants && (change.Action == AuthorizeKey || change.Guardian != Guardian{}) {
+	if rules.RevokesDescendants && (change.Action == AuthorizeKey || change.Action == SetGuardian && !change.RemovesGuardian()) {
 		l.Put(state.newOrigin(&ring, &change, r.SignedBy()))
 	}
 	if rules.RevocationCancelsGuardian && state.deposesOwner(&ring, &change) {
@@ -125,6 +128,9 @@ func executeKeyChange(l Ledger, r *Receipt) (Outcome, Reason) {
 	}
 	if rules.RevokesDescendants && change.Action == RevokeKey && !r.revokesItsSigner() {
 		state.revokeDescendants(&ring, change.Key, r.SignedBy())
+	}
+	if change.Action == KeepOnlyKeys {
+		state.keepOnly(&ring, &change, r.SignedBy())
 	}
 	_, had := state.find(&ring, change.Key)
 	if change.Action == AuthorizeKey {
@@ -185,7 +191,7 @@ func (s keys) authorize(ring *Keyring, change *KeyChange) AccountKey {
 func (k *Keyring) apply(change *KeyChange, now Expiry, rules Rules) {
 	k.Version++
 	switch change.Action {
-	case AuthorizeKey:
+	case AuthorizeKey, KeepOnlyKeys:
 	case RevokeKey:
 		k.remove(change.Key)
 	case SetGuardian:

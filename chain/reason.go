@@ -39,6 +39,13 @@ const (
 	OddAmount Reason = 8
 	// StorageReserve occurs only for an account that owns more records than it may have for free: see [ReservesFor].
 	StorageReserve Reason = 15
+
+	// Overtaken means that a later attempt has been declined first: see [Fence]. It says nothing of the attempts that name that one's fence.
+	Overtaken Reason = 16
+	// Withdrawn is how a [Withdrawal] succeeds.
+	Withdrawn Reason = 17
+	// RequestCancelled means that the request's payee has cancelled it before anybody paid it.
+	RequestCancelled Reason = 18
 )
 
 var reasons = [...]struct{ name, explanation string }{
@@ -53,6 +60,9 @@ var reasons = [...]struct{ name, explanation string }{
 	CaptureMismatch:   {"capture_mismatch", "the capture does not fit its hold: it repeats a reference, takes more than is left, gives a part other than its due, or is one too many"},
 	AlreadyPaid:       {"already_paid", "it has been paid already"},
 	RequestTooOld:     {"request_too_old", "the network has just been upgraded, and cannot tell whether this request was paid before: ask the shop, and get a new request in a minute"},
+	Overtaken:         {"overtaken", "another attempt at the same payment was declined first, which rules this one out"},
+	Withdrawn:         {"withdrawn", "the payer has called the payment off"},
+	RequestCancelled:  {"request_cancelled", "the shop has cancelled the request"},
 	PayoutChanged:     {"payout_changed", "another run, with other rows, has paid under the payout's id meanwhile"},
 	NotAllowed:        {"not_allowed", "the change cannot follow the present validators, operators or open cases, or the issuer's key is revoked, limited or stopped"},
 	OddAmount:         {"odd_amount", "an amount is not a multiple of the currency's smallest unit"},

@@ -23,10 +23,13 @@ var tables = [256]TableInfo{
 	KeysTable:     {Name: "keys", ByAccount: true},
 	OriginsTable:  {Name: "origins", ByAccount: true},
 
-	HaltsTable:     {Name: "halts"},
-	RequestTable:   {Name: "request"},
-	PayoutTable:    {Name: "payout", ByAccount: true},
-	PayoutRowTable: {Name: "payout_row"},
+	HaltsTable:      {Name: "halts"},
+	RequestTable:    {Name: "request"},
+	CancelsTable:    {Name: "cancelled_request"},
+	FencesTable:     {Name: "fence"},
+	CodeFencesTable: {Name: "code_fence", ByAccount: true},
+	PayoutTable:     {Name: "payout", ByAccount: true},
+	PayoutRowTable:  {Name: "payout_row"},
 }
 
 // RegisterTable adds a table, so that a test can try one that the protocol lacks. Call it only from an init function.

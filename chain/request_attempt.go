@@ -15,6 +15,8 @@ type Attempt struct {
 	// Expiry is the purchase's own, if the request is lasting or reusable. Salt is too, if it is reusable.
 	Expiry Expiry
 	Salt   Salt
+	// Fence is the one that stands for the payer at the request, or zero on a chain that has no fences.
+	Fence Fence
 }
 
 // Attempt returns the purchase that makes an attempt at the request.
@@ -31,7 +33,7 @@ func (r Request) Attempt(a Attempt) (Purchase, error) {
 	case r.IsLasting():
 		p.Expiry, terms.since, terms.until = a.Expiry, r.Since, r.Expiry
 	}
-	sale := Sale{Parts: r.Parts.List(), Request: terms.encode()}
+	sale := Sale{Parts: r.Parts.List(), Request: terms.encode(), Fence: a.Fence}
 	if r.HoldSeconds != 0 {
 		sale.HoldUntil = max(p.Expiry+Expiry(r.HoldSeconds), 1) // Even an overflow must leave it a hold.
 	}
@@ -55,7 +57,7 @@ func (p *Purchase) Request() (r Request, a Attempt, ok bool) {
 		return Request{}, Attempt{}, false
 	}
 	r.Amount, r.Open, r.Parts = sale.price(p)-terms.extra, terms.open == 1, PartList{sale.parts}
-	if a.Extra, a.Retry = terms.extra, terms.retry; terms.since != 0 {
+	if a.Extra, a.Retry, a.Fence = terms.extra, terms.retry, sale.fence; terms.since != 0 {
 		r.Since, r.Expiry, a.Expiry = terms.since, terms.until, p.Expiry
 	}
 	if sale.holdUntil != 0 {

@@ -80,7 +80,7 @@ type Rules struct {
 	HaltsPauseDelays bool
 	// ProvesAbsence says that the state root can prove that a purchase has not been settled.
 	ProvesAbsence bool
-	// FencesDeclines says that a decline can stop later purchases of the same attempt from being paid.
+	// FencesDeclines says that an attempt can name a [Fence], and that a payee can cancel its request.
 	FencesDeclines bool
 	// CapsRefunds says that the refunds of a payment cannot add up to more than its amount.
 	CapsRefunds bool

@@ -16,6 +16,8 @@ type Sale struct {
 	HoldUntil Expiry `json:"hold_until,omitzero"`
 	// Request, unless it is empty, holds what the purchase says of the request that it pays. [Request.Attempt] sets it.
 	Request string `json:"-"`
+	// Fence, unless it is zero, makes the purchase an attempt that names one. [Request.Attempt] sets it too.
+	Fence Fence `json:"fence,omitzero"`
 }
 
 // The first byte of a sale's details announces the terms that follow it, in this order.
@@ -23,12 +25,13 @@ const (
 	saleHasParts   = 1 << iota // a count, and each part's payee and amount
 	saleHasHold                // the deadline and the price
 	saleHasRequest             // a length, and so many bytes
+	saleHasFence               // 4 bytes
 	saleFlagsEnd
 )
 
 const (
 	maxSaleRequest = 21
-	maxSaleSize    = 1 + maxPartsSize + 4 + 8 + 1 + maxSaleRequest
+	maxSaleSize    = 1 + maxPartsSize + 4 + 8 + 1 + maxSaleRequest + 4
 )
 
 // WithSale returns a plain purchase, whose amount is the whole price, with a sale's terms added.
@@ -50,6 +53,10 @@ func (p Purchase) WithSale(s Sale) (Purchase, error) {
 	if s.Request != "" {
 		data[0] |= saleHasRequest
 		data = append(append(data, byte(len(s.Request))), s.Request...)
+	}
+	if s.Fence != 0 {
+		data[0] |= saleHasFence
+		data = s.Fence.append(data)
 	}
 	if data[0] == 0 {
 		return p, CheckPurchase(&p)
@@ -75,7 +82,7 @@ func (p Purchase) withDetails(kind *Kind, data []byte) (_ Purchase, err error) {
 // Sale undoes WithSale. It is zero for any other kind of purchase.
 func (p *Purchase) Sale() Sale {
 	terms := p.saleTerms()
-	return Sale{Parts: terms.parts.list(), HoldUntil: terms.holdUntil, Request: terms.request}
+	return Sale{Parts: terms.parts.list(), HoldUntil: terms.holdUntil, Request: terms.request, Fence: terms.fence}
 }
 
 // Total returns all that the purchase asks to move or to hold: its amount, and the parts that go to others.
@@ -97,6 +104,7 @@ type saleTerms struct {
 	holdUntil Expiry
 	held      Amount
 	request   string
+	fence     Fence
 }
 
 func (p *Purchase) saleTerms() (terms saleTerms) {
@@ -130,6 +138,9 @@ func readSale(details string) (terms saleTerms, ok bool) {
 		terms.request = f.take(int(f.uint8()))
 		_, wellFormed := readRequestTerms(terms.request)
 		f.require(wellFormed)
+	}
+	if flags&saleHasFence != 0 {
+		terms.fence = f.fence()
 	}
 	return terms, f.done() && flags != 0 && flags < saleFlagsEnd
 }

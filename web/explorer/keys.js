@@ -11,6 +11,7 @@ const changes = {
   stop_account: "The guardian stopped the account's payments.",
   resume_account: "The guardian ended the stop.",
   recover_account: "The guardian began a recovery. Unless the owner objects within the delay, this key replaces all others.",
+  keep_only_keys: "The owner named the keys and the guardian to keep. All others were removed.",
 };
 
 const accountLink = (address) => element("div", {}, mono(link("account", address)));

@@ -7,6 +7,7 @@ const kinds = {
   capture: { title: "Capture", done: "paid", moves: true },
   hold: { title: "Hold", done: "placed", effect: "A hold pays nobody. Only its captures do." },
   release: { title: "Release", effect: "This paid nobody. What was left of the hold went back to its payer." },
+  cancel_request: { title: "Cancelled request", effect: "This paid nobody. The shop's request can no longer be paid." },
   keys: { title: "Change of keys" },
   empty: { title: "Empty transfer" },
   issue: { title: "Issue of money", moves: true },
@@ -17,11 +18,11 @@ const kinds = {
   act: { title: "Administrative act" },
 };
 
-const keyChanges = ["authorize_key", "revoke_key", "set_guardian", "cancel_recovery", "stop_account", "resume_account", "recover_account"];
+const keyChanges = ["authorize_key", "revoke_key", "set_guardian", "cancel_recovery", "stop_account", "resume_account", "recover_account", "keep_only_keys"];
 
 export function kindOf({ act, amount, is_refund, details }) {
   if (keyChanges.includes(details?.kind)) return "keys";
-  if (["hold", "capture", "release"].includes(details?.kind)) return details.kind;
+  if (["hold", "capture", "release", "cancel_request"].includes(details?.kind)) return details.kind;
   if (act) return { issue: "issue", redeem: "redemption", freeze: "freeze", unfreeze: "unfreeze", seize: "seizure" }[act.kind] ?? "act";
   if (amount === "0") return "empty"; // An Ethereum wallet sends one to use up a nonce.
   return is_refund ? "refund" : "payment";

@@ -129,6 +129,8 @@ type capture struct {
 	from     chain.Address
 	keepOpen bool
 	raised   int
+	fence    uint32
+	held     chain.Amount
 	parts    []part
 }
 
@@ -139,9 +141,15 @@ func (c capture) raises(payee chain.Address) bool {
 func captureOf(p *chain.Payment) (c capture) {
 	d := chain.NewDecoder([]byte(p.Details.Data()))
 	d.Fill(c.hold[:])
-	if d.Fill(c.from[:]); d.More() {
+	if d.Fill(c.from[:]); p.Details.Kind().Name == "capture" {
 		flags := d.Uint8()
 		c.keepOpen, c.raised, c.parts = flags&1 != 0, int(flags/2), readParts(d)
+	}
+	if d.More() {
+		c.fence = d.Uint32()
+	}
+	if d.More() {
+		c.held = chain.Amount(d.Uint64())
 	}
 	return c
 }
@@ -167,7 +175,7 @@ func (l *Ledger) holdFor(p *chain.Payment, slot chain.Slot) (r chain.Record, h h
 	c := captureOf(p)
 	r, found := l.Record(holdsTable.Key(c.hold[:]), slot)
 	h = holdIn(r)
-	return r, h, found && r.Owner == c.from && h.payee == p.Payee
+	return r, h, found && (r.Owner == c.from || c.fence != 0) && h.payee == p.Payee
 }
 
 // useHold completes a capture or a release. It returns the reason for a decline, or zero.
@@ -177,11 +185,14 @@ func (l *Ledger) useHold(p *chain.Payment, at Context, e *Effect) chain.Reason {
 		return chain.HoldClosed
 	}
 	c, sum := captureOf(p), sha256.Sum256([]byte(p.Reference))
+	if reason := l.passFence(p, fencesTable, c.hold, c.fence, at, e); reason != 0 {
+		return reason
+	}
 	others, _ := addUp(c.parts)
 	taken := others + p.Amount // That is nothing for a release.
 	staysOpen := c.keepOpen && taken < h.held
 	switch {
-	case taken > h.held, staysOpen && len(h.captures) == 32, p.Amount%h.unit != 0, anyOdd(c.parts, h.unit),
+	case c.from != r.Owner, c.held != 0 && c.held != h.held, taken > h.held, staysOpen && len(h.captures) == 32, p.Amount%h.unit != 0, anyOdd(c.parts, h.unit),
 		taken > 0 && slices.ContainsFunc(h.captures, func(past []byte) bool { return bytes.Equal(past[32:40], sum[:8]) }),
 		h.mispays(c, taken),
 		at.Protocol.Rules().OwnPartsAreRaised && slices.ContainsFunc(c.parts, func(each part) bool { return partOf(h.parts, each.payee) == 0 && !c.raises(each.payee) }):

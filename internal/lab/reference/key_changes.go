@@ -1,7 +1,9 @@
 package reference
 
 import (
+	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"encoding/binary"
 	"slices"
 
@@ -17,11 +19,12 @@ type keyChange struct {
 	address  chain.Address
 	granted  key
 	guardian guardian
+	keep     [][]byte
 }
 
 func readKeyChange(p *chain.Payment) *keyChange {
 	c, details := &keyChange{kind: p.Details.Kind().Name, by: p.Payer, signer: cmp.Or(p.Signer, p.Payer), id: p.ID}, []byte(p.Details.Data())
-	if c.kind != "revoke_key" && len(details) > 0 {
+	if c.kind != "revoke_key" && c.kind != "keep_only_keys" && len(details) > 0 {
 		c.version, details = new(binary.BigEndian.Uint64(details)), details[8:]
 	}
 	switch c.kind {
@@ -31,6 +34,8 @@ func readKeyChange(p *chain.Payment) *keyChange {
 		c.address = chain.Address(details)
 	case "set_guardian":
 		c.guardian = guardian{chain.Address(details), binary.BigEndian.Uint32(details[20:])}
+	case "keep_only_keys":
+		c.guardian, c.keep = guardian{chain.Address(details), binary.BigEndian.Uint32(details[20:])}, slices.Collect(slices.Chunk(details[25:], 16))
 	}
 	return c
 }
@@ -77,6 +82,9 @@ func (r *keyring) change(c *keyChange, signer *key, rules chain.Rules, e *Effect
 	default:
 		allowed = allowed && signer.isOwner()
 	}
+	if c.kind == "keep_only_keys" {
+		r.keepOnly(c, rules)
+	}
 	if r.changeGuard(c, rules); allowed && rules.RevokesDescendants {
 		allowed = r.changeOrigins(&before, c, rules, e)
 	}
@@ -99,6 +107,22 @@ func (r *keyring) change(c *keyChange, signer *key, rules chain.Rules, e *Effect
 	}
 	e.SetFlags(account, flags)
 	return allowed
+}
+
+func (r *keyring) keepOnly(c *keyChange, rules chain.Rules) {
+	goes := func(address chain.Address) bool {
+		k := r.key(address)
+		sum := sha256.Sum256(concat(uint8(53), address, pack(k.Limits, k.payees)))
+		return address != c.signer && !slices.ContainsFunc(c.keep, func(tag []byte) bool { return bytes.Equal(tag, sum[:16]) })
+	}
+	if r.listed = slices.DeleteFunc(slices.Clone(r.listed), goes); goes(r.Root) {
+		r.Root = chain.Address{}
+	}
+	if r.Guardian == c.guardian {
+		r.ringFields = ringFields{Version: r.Version, Root: r.Root, Guardian: r.Guardian, Stopped: r.Stopped}
+	} else {
+		r.changeGuard(&keyChange{kind: "set_guardian"}, rules)
+	}
 }
 
 func (r *keyring) mayRemove(tag uint64, rules chain.Rules) bool {

@@ -28,8 +28,8 @@ const (
 
 // rightsByKind has the kinds with details that need another right than mayPay.
 var rightsByKind = map[string]uint8{
-	"capture": mayCapture, "release": mayCapture, "payout": mayPayOut,
-	"authorize_key": mayManage, "revoke_key": mayManage, "set_guardian": mayManage, "cancel_recovery": mayManage,
+	"capture": mayCapture, "release": mayCapture, "cancel_request": mayCapture, "payout": mayPayOut,
+	"authorize_key": mayManage, "revoke_key": mayManage, "set_guardian": mayManage, "cancel_recovery": mayManage, "keep_only_keys": mayManage,
 	"stop_account": mayGuard, "resume_account": mayGuard, "recover_account": mayGuard,
 }
 
@@ -224,6 +224,9 @@ func (l *Ledger) hasAuthority(p *chain.Payment, slot chain.Slot, rules chain.Rul
 
 // spending returns what counts against the limits of the key that signed.
 func (l *Ledger) spending(p *chain.Payment, slot chain.Slot, kind string, e *Effect) (parts []part) {
+	if (kind == "sale" || kind == "hold") && saleOf(p).fence == 2 {
+		return []part{{payee: p.Payee}}
+	}
 	switch kind {
 	case "hold":
 		s := saleOf(p)

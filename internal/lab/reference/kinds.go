@@ -1,6 +1,7 @@
 package reference
 
 import (
+	"cmp"
 	"fmt"
 
 	"kestrel/chain"
@@ -66,11 +67,15 @@ func (l *Ledger) read(p *chain.Payment, version chain.Protocol, e *Effect) bool 
 	}
 	switch name := p.Details.Kind().Name; name {
 	case "sale":
-		return l.addParts(p, saleOf(p).parts, e) && mayAttempt(p) && version.Rules().Sales
+		return l.addParts(p, saleOf(p).parts, e) && mayAttempt(p) && version.Rules().Sales && mayName(saleOf(p).fence, version)
 	case "hold":
-		return readHold(p, e) && mayAttempt(p) && version.Rules().Holds
+		return readHold(p, e) && mayAttempt(p) && version.Rules().Holds && mayName(saleOf(p).fence, version)
 	case "capture", "release":
-		return l.readCapture(p, name == "release", e) && version.Rules().Holds
+		return l.readCapture(p, name == "release", e) && version.Rules().Holds && mayName(captureOf(p).fence, version)
+	case "cancel_request":
+		return mayCancel(p) && version.Rules().FencesDeclines
+	case "keep_only_keys":
+		return possibleKeyChange(p) && version.Rules().KeepsOnlyKeys
 	case "authorize_key", "revoke_key", "set_guardian", "cancel_recovery", "stop_account", "resume_account", "recover_account":
 		return possibleKeyChange(p) && version.Rules().AccountKeys && !readKeyChange(p).granted.lacksBound(version.Rules())
 	case "payout":
@@ -93,7 +98,13 @@ func (l *Ledger) fits(p *chain.Payment, at Context, e *Effect) bool {
 	case "payout":
 		return l.payRow(p, at, e)
 	case "hold":
-		return e.unless(l.placeHold(p, at, e)) && e.unless(l.closeRequest(p, at, e))
+		reason := l.placeHold(p, at, e)
+		if reason == 0 || reason == chain.OddAmount && at.Protocol.Rules().FencesDeclines {
+			reason = cmp.Or(l.closeRequest(p, at, e), reason)
+		}
+		return e.unless(reason)
+	case "cancel_request":
+		return e.unless(l.cancelRequest(p, at, e))
 	case "capture", "release":
 		return !l.overtakes(p, at) && e.unless(l.useHold(p, at, e))
 	case "locker":

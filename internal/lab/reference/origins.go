@@ -37,7 +37,7 @@ func (r *keyring) changeOrigins(before *keyring, c *keyChange, rules chain.Rules
 	switch {
 	case c.kind == "authorize_key":
 		allowed = before.putOrigin(string(c.address[:]), c.signer, e)
-	case c.guardian != guardian{}:
+	case c.kind == "set_guardian" && c.guardian != guardian{}:
 		allowed = before.putOrigin(c.guardian.name(), c.signer, e)
 	case c.kind == "revoke_key" && c.address != c.signer:
 		signer := before.key(c.signer)

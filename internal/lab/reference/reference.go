@@ -112,6 +112,8 @@ type rest struct {
 	legs       []Leg
 	governance *chain.Governance
 	seizes     bool
+	// fence is put up if the payment is declined.
+	fence *chain.Record
 	lasting
 }
 
@@ -156,6 +158,9 @@ func (l *Ledger) Apply(e *Effect) {
 	}
 	if e.rest != nil && (e.Outcome == chain.Paid || e.rest.governance != nil) { // An act keeps its records even if it is declined.
 		l.applyLasting(&e.rest.lasting)
+	}
+	if e.rest != nil && e.rest.fence != nil && e.Outcome == chain.Declined {
+		l.applyWrites([]write{{Record: *e.rest.fence}}, e.rest.slot)
 	}
 }
 

@@ -14,7 +14,9 @@ const (
 	secondsPerDay = 24 * 60 * 60
 )
 
-func marked(p *chain.Payment) bool { return [3]byte(p.Salt[:]) == [3]byte{0x6b, 0x72, 2} }
+func marks(salt chain.Salt) bool { return [3]byte(salt[:]) == [3]byte{0x6b, 0x72, 2} }
+
+func marked(p *chain.Payment) bool { return marks(p.Salt) }
 
 // concat encodes numbers and bytes one after another.
 func concat(values ...any) []byte {
@@ -54,32 +56,60 @@ func mayAttempt(p *chain.Payment) bool {
 	return inTime && (a.Extra == 0 || a.Open == 1) && a.Extra <= price && (s.until == 0 || s.until > p.Expiry)
 }
 
+// A request holds the terms of one that its purchases do not all share, but for its parts. A cancellation's details begin with them.
+type request struct {
+	Amount      chain.Amount
+	Expiry      chain.Expiry
+	Salt        chain.Salt
+	Since, Hold chain.Expiry
+	Open        uint8
+}
+
+func (r request) requestID(p *chain.Payment, parts []part) [32]byte {
+	terms := concat(uint8(48), p.Payee[:], r, uint8(len(p.Reference)), []byte(p.Reference))
+	for _, each := range parts {
+		terms = append(terms, concat(each.payee[:], each.amount)...)
+	}
+	return sha256.Sum256(terms)
+}
+
+// paidBefore returns a reason if the request has been paid, or may have been.
+func (l *Ledger) paidBefore(r request, parts []part, id [32]byte, at Context) chain.Reason {
+	if _, paid := l.Record(requestsTable.Key(id[:]), at.Slot); paid {
+		return chain.AlreadyPaid
+	}
+	hasOptions := r.Since != 0 || r.Open != 0 || r.Hold != 0 || len(parts) > 0
+	if at.Protocol.Rules().DeclinesUnguardedRequests && !hasOptions && r.Expiry.FirstSlot() < at.GuardedFrom {
+		return chain.RequestTooOld
+	}
+	return 0
+}
+
 // closeRequest returns the reason for a decline, or zero.
 func (l *Ledger) closeRequest(p *chain.Payment, at Context, e *Effect) chain.Reason {
 	if !marked(p) || !at.Protocol.Rules().RequestsPaidOnce {
-		return 0
+		return l.passCodesFence(p, at, e)
 	}
 	s, a, price := attemptOf(p)
-	record, expiry, hold := chain.Record{Deadline: p.Expiry}, p.Expiry, max(s.until, p.Expiry)-p.Expiry
+	record := chain.Record{Deadline: p.Expiry}
+	r := request{Amount: price - a.Extra, Expiry: p.Expiry, Salt: p.Salt, Since: a.Since, Hold: max(s.until, p.Expiry) - p.Expiry, Open: a.Open}
 	if a.Since != 0 {
-		expiry = a.Until
+		r.Expiry = a.Until
 		record = chain.Record{Owner: p.Payer, Deadline: a.Until + 14*secondsPerDay, Value: concat(a.Extra, a.Retry, p.Expiry, uint8(p.Lane), at.Seq, uint64(at.Slot))}
+		if s.fence != 0 {
+			record.Value = append(record.Value, concat(s.fence)...)
+		}
 	}
-	terms := concat(uint8(48), p.Payee[:], price-a.Extra, expiry, p.Salt[:], a.Since, hold, a.Open, uint8(len(p.Reference)), []byte(p.Reference))
-	for _, each := range s.parts {
-		terms = append(terms, concat(each.payee[:], each.amount)...)
+	id := r.requestID(p, s.parts)
+	if reason := l.paidBefore(r, s.parts, id, at); reason != 0 {
+		return reason
 	}
-	id := sha256.Sum256(terms)
+	if _, cancelled := l.Record(cancelsTable.Key(id[:]), at.Slot); cancelled {
+		return chain.RequestCancelled
+	}
 	record.Key = requestsTable.Key(id[:])
-	if _, paid := l.Record(record.Key, at.Slot); paid {
-		return chain.AlreadyPaid
-	}
-	hasOptions := a.Since != 0 || a.Open != 0 || s.until != 0 || len(s.parts) > 0
-	if at.Protocol.Rules().DeclinesUnguardedRequests && !hasOptions && p.Expiry.FirstSlot() < at.GuardedFrom {
-		return chain.RequestTooOld
-	}
 	e.Put(record)
-	return 0
+	return l.passFence(p, fencesTable, id, s.fence, at, e)
 }
 
 // payRow completes a payout's row, and reports false if it is void or declined.

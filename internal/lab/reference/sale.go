@@ -58,6 +58,7 @@ type sale struct {
 	until   chain.Expiry
 	held    chain.Amount
 	request []byte
+	fence   uint32
 }
 
 func saleOf(p *chain.Payment) (s sale) {
@@ -71,6 +72,9 @@ func saleOf(p *chain.Payment) (s sale) {
 	}
 	if flags&4 != 0 {
 		s.request = d.Take(int(d.Uint8()))
+	}
+	if flags&8 != 0 {
+		s.fence = d.Uint32()
 	}
 	return s
 }

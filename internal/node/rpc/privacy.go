@@ -150,7 +150,7 @@ func (c *call) mayReadRecord(sight *sight, key chain.RecordKey, owner chain.Addr
 	switch table := key.Table(); {
 	case table == chain.HaltsTable: // The headers tell as much.
 		return nil
-	case table == chain.HoldsTable, table == chain.RequestTable: // The key is a payment's id, or a request's.
+	case table == chain.HoldsTable, table == chain.RequestTable, table == chain.CancelsTable, table == chain.FencesTable: // The key holds a payment's id, or a request's.
 		return nil
 	case table == chain.PayoutRowTable && owner == chain.Address{}: // The key is a hash of terms that can be guessed.
 		return c.viewer.forbid("name the payer of a payout's rows as their owner")

@@ -137,13 +137,18 @@ func (x *execution) execute(r *chain.Receipt, p *preview, index uint16) (outcome
 }
 
 // decide runs a payment that is neither expired nor a duplicate, and keeps what it has staged only if it is paid.
-// A declined one that uses up a version keeps what it staged after its Post failed.
+// A declined one that uses up a version keeps what it staged after its Post failed. A declined attempt leaves a fence.
 func (x *execution) decide(kind *chain.Kind, r *chain.Receipt, p *preview) (outcome chain.Outcome, reason chain.Reason) {
 	x.arena.reset()
 	outcome, reason = x.stagePayment(kind, r, p)
 	if outcome == chain.Paid || outcome == chain.Declined && kind.Guard == chain.ByVersion {
 		if refusal := x.commit(); refusal != 0 {
-			return chain.Declined, refusal
+			outcome, reason = chain.Declined, refusal
+		}
+	}
+	if outcome == chain.Declined {
+		if x.begin(r, p); chain.PutUpFence(x, r, reason) {
+			x.commit() // A fence is free, so it is never refused.
 		}
 	}
 	return outcome, reason

@@ -42,11 +42,3 @@ func TestKnownIssueARefundKeyPaysAStrangerWithinItsBudget(t *testing.T) {
 	s.add(chain.Purchase{Payer: shop, Payee: address(2), Amount: 20, Expiry: storyExpiry, Refunds: chain.ID{1}}, nil).Signer = till
 	knownissue.Expect(t, "it refunds a payment that was never made", s.happens(ledger.New(opening(2), new(chain.Governance)), now))
 }
-
-func TestKnownIssueARotationKeepsWhatAThiefHasAddedBefore(t *testing.T) {
-	k := newKeyTale(t)
-	k.authorize(holder, thief, asPayer)
-	k.authorize(holder, newPhone, asOwner)
-	k.revoke(newPhone, holder)
-	knownissue.Expect(t, "the thief's key pays after the revocation", k.canPay(thief))
-}

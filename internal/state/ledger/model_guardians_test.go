@@ -33,6 +33,8 @@ func TestChangesOfKeysAgreeWithTheModelAcrossTheSwitch(t *testing.T) {
 		{payer: bank, payee: ward, change: chain.KeyChange{Action: chain.RecoverAccount, Key: laptop}},
 		{payer: bank, payee: ward, change: chain.KeyChange{Action: chain.ResumeAccount}},
 		{bank, office, bank, grant(laptop, chain.Grant{Rights: chain.MayRefund, Budget: 2})},
+		{ward, laptop, ward, chain.KeyChange{Action: chain.KeepOnlyKeys, Keep: []chain.KeyTag{new(chain.RootKey(ward)).Tag()}}},
+		{payer: ward, payee: ward, change: chain.KeyChange{Action: chain.KeepOnlyKeys, Guardian: chain.Guardian{Account: bank, DelaySeconds: 8}}},
 		{payer: bank, signer: office, payee: ward},
 		{payer: bank, signer: laptop, payee: ward},
 	}

@@ -49,14 +49,16 @@ func (m *model) drawKeyChange(t *rapid.T, expiry chain.Expiry) chain.Purchase {
 	account := keyedAccounts.Draw(t, "account")
 	other := address(3 - int(numberOf(account)))
 	change := chain.KeyChange{
-		Action:   max(chain.AuthorizeKey, chain.KeyAction(rapid.IntRange(int(chain.AuthorizeKey)-1, int(chain.RecoverAccount)).Draw(t, "action"))),
+		Action:   max(chain.AuthorizeKey, chain.KeyAction(rapid.IntRange(int(chain.AuthorizeKey)-1, int(chain.KeepOnlyKeys)).Draw(t, "action"))),
 		Version:  m.keyring(account).Version - rapid.SampledFrom([]uint64{0, 0, 0, 0, 1}).Draw(t, "stale"),
 		Key:      someKeys.Draw(t, "key"),
 		Grant:    m.drawGrant(t),
 		Guardian: rapid.SampledFrom([]chain.Guardian{{Account: other, DelaySeconds: 1}, {Account: other, DelaySeconds: 10}, {}}).Draw(t, "guardian"),
 	}
 	plain := chain.Purchase{Payer: account, Payee: account, Expiry: expiry}
-	if change.Action >= chain.StopAccount {
+	if change.Action == chain.KeepOnlyKeys {
+		change.Keep = m.drawKept(t, account)
+	} else if change.Action >= chain.StopAccount {
 		plain.Payer = other
 	}
 	purchase, err := plain.WithKeyChange(change)
@@ -64,6 +66,18 @@ func (m *model) drawKeyChange(t *rapid.T, expiry chain.Expiry) chain.Purchase {
 		t.Fatal(err)
 	}
 	return purchase
+}
+
+// drawKept names some keys as they are, and some as if they were owner keys.
+func (m *model) drawKept(t *rapid.T, account chain.Address) (tags []chain.KeyTag) {
+	for _, address := range rapid.SliceOfN(someKeys, 0, 3).Draw(t, "kept") {
+		key := chain.RootKey(address)
+		if record, listed := m.Record(chain.GrantKey(account, address), m.slot); listed && !seldom(t, "with another grant") {
+			key, _ = chain.ReadAccountKey(record)
+		}
+		tags = append(tags, key.Tag())
+	}
+	return tags
 }
 
 func (m *model) drawGrant(t *rapid.T) chain.Grant {

@@ -14,7 +14,7 @@ import (
 func (m *model) drawAttempt(t *rapid.T, p *chain.Payment) {
 	request := chain.Request{Payee: addressOf(2), Amount: 9, Expiry: m.slot.Second()/30*30 + 30, Salt: chain.Salt([]byte(chain.RequestMark + "order"))}
 	attempt := chain.Attempt{Payer: p.Payer, Retry: rapid.Uint32Max(2).Draw(t, "retry"), Expiry: max(p.Expiry, 1)}
-	switch rapid.SampledFrom([]string{"plain", "lasting", "split", "hold"}).Draw(t, "request") {
+	switch rapid.SampledFrom([]string{"plain", "lasting", "split", "hold", "printed", "split hold"}).Draw(t, "request") {
 	case "lasting":
 		request.Since, request.Open, attempt.Extra = max(attempt.Expiry/1000*1000, 1), true, p.Amount/8
 		request.Expiry = request.Since + 1000
@@ -22,19 +22,42 @@ func (m *model) drawAttempt(t *rapid.T, p *chain.Payment) {
 		request.Parts = chain.ListParts(chain.Part{Payee: addressOf(1), Amount: 2})
 	case "hold":
 		request.HoldSeconds = 2
+	case "split hold":
+		request.HoldSeconds, request.Parts = 2, chain.ListParts(chain.Part{Payee: addressOf(1), Amount: 2})
+	case "printed":
+		request.Expiry, request.Open, attempt.Extra, attempt.Salt = chain.Never, true, p.Amount, chain.Salt{1, byte(attempt.Retry)}
 	}
+	if rapid.Bool().Draw(t, "by a busy payer") {
+		attempt.Payer = addressOf(rapid.SampledFrom([]int{1, someAccounts}).Draw(t, "payer"))
+	}
+	attempt.Fence = m.drawFence(t, request.FenceKey(attempt.Payer))
 	var err error
 	if p.Purchase, err = request.Attempt(attempt); err != nil {
 		t.Fatal(err)
 	}
+	if cancellation, err := request.Cancellation(min(attempt.Expiry, request.Expiry), p.Salt); err == nil && seldom(t, "cancelled") {
+		if p.Purchase = cancellation; seldom(t, "by a stranger") {
+			p.Payer, p.Expiry = rapid.SampledFrom([]chain.Address{attempt.Payer, p.Payer}).Draw(t, "stranger"), attempt.Expiry
+		}
+	}
 	if data := []byte(p.Details.Data()); len(data) > 0 && rapid.IntRange(0, 3).Draw(t, "forged") == 3 {
-		data[rapid.IntRange(max(0, len(data)-21), len(data)-1).Draw(t, "byte")] ^= 1 << rapid.IntRange(0, 7).Draw(t, "bit")
+		data[rapid.IntRange(max(0, len(data)-25), len(data)-1).Draw(t, "byte")] ^= 1 << rapid.IntRange(0, 7).Draw(t, "bit")
 		if forged, err := chain.NewDetails(p.Details.Kind(), data); err == nil && request.Parts.IsZero() {
 			p.Details = forged
 		}
 	} else if seldom(t, "unmarked") {
 		p.Salt[0]++
 	}
+}
+
+// drawFence mostly returns the one that stands.
+func (m *model) drawFence(t *rapid.T, key chain.RecordKey) chain.Fence {
+	record, _ := m.Record(key, m.slot)
+	standing := chain.FenceIn(record)
+	if m.version < chain.LatestProtocol && !seldom(t, "too early") {
+		return 0
+	}
+	return rapid.SampledFrom([]chain.Fence{standing, 0, standing, standing, chain.NoFence, chain.Withdrawal, 7}).Draw(t, "fence")
 }
 
 func drawPayoutRow(t *rapid.T, p *chain.Payment) {

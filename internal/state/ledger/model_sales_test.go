@@ -70,8 +70,12 @@ func (m *model) drawCapture(t *rapid.T, p *chain.Payment, account func(string) c
 	if seldom(t, "from another") {
 		hold.Payer = account("other")
 	}
+	var fence []byte
+	if named := m.drawFence(t, chain.HoldFenceKey(hold.ID, p.Payer)); named != 0 {
+		fence = binary.BigEndian.AppendUint32(nil, uint32(named))
+	}
 	if rapid.IntRange(0, 4).Draw(t, "release") == 4 {
-		p.Amount, p.Details = 0, rawDetails(t, "release", []byte{4}, hold.ID[:], hold.Payer[:])
+		p.Amount, p.Details = 0, rawDetails(t, "release", []byte{4}, hold.ID[:], hold.Payer[:], fence)
 		return
 	}
 	parts := hold.PartsOf(p.Amount)
@@ -81,9 +85,12 @@ func (m *model) drawCapture(t *rapid.T, p *chain.Payment, account func(string) c
 	for _, part := range parts {
 		p.Amount -= part.Amount
 	}
+	if fence != nil {
+		fence = binary.BigEndian.AppendUint64(fence, uint64(rapid.SampledFrom([]chain.Amount{0, hold.Held, hold.Held, 1}).Draw(t, "believed held")))
+	}
 	p.Reference = rapid.SampledFrom([]string{"a", "b", "c", ""}).Draw(t, "reference")
 	flags := rapid.SampledFrom([]byte{1, 0}).Draw(t, "keep open") + 2*rapid.ByteMax(byte(len(parts))).Draw(t, "raised")
-	p.Details = rawDetails(t, "capture", []byte{3}, hold.ID[:], hold.Payer[:], []byte{flags}, rawParts(parts))
+	p.Details = rawDetails(t, "capture", []byte{3}, hold.ID[:], hold.Payer[:], []byte{flags}, rawParts(parts), fence)
 }
 
 func (m *model) noteHold(p *chain.Payment, outcome chain.Outcome) {

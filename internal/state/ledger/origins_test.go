@@ -7,7 +7,6 @@ import (
 	"pgregory.net/rapid"
 
 	"kestrel/chain"
-	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/state/ledger"
 )
 
@@ -268,17 +267,6 @@ func TestAManagerAddsKeysHoweverOftenTheOwnerHasRotated(t *testing.T) {
 	if !k.canPay(gym) {
 		t.Error("the key that the manager has added cannot pay")
 	}
-}
-
-func TestKnownIssueAFullOriginForgetsAStolenKeyThatHasLeft(t *testing.T) {
-	k := newKeyTale(t)
-	owner := k.rotate(holder, 63)
-	k.authorize(owner, phone, asOwner)
-	k.authorize(phone, thief, asOwner)
-	k.revoke(phone, phone)
-	k.authorize(thief, accomplice, asPayer)
-	k.revoke(owner, phone)
-	knownissue.Expect(t, "the thief's key pays after the revocation", k.canPay(accomplice))
 }
 
 func TestOnlyOwnerKeysCanReplaceEachOtherWithoutEnd(t *testing.T) {

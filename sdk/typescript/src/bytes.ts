@@ -27,6 +27,8 @@ export const Tag = {
   submission: 20,
   records: 32,
   request: 48,
+  code: 52,
+  key: 53,
   seal: 57,
   handover: 58,
   payout: 49,

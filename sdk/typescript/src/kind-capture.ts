@@ -1,7 +1,7 @@
 // The two kinds by which a hold's payee takes money of it, or gives it up.
 
-import type { Address, Hex, Terms } from "./api.js";
-import { bytes20, bytes32, fromHex, u8 } from "./bytes.js";
+import type { Address, Amount, Hex, Terms } from "./api.js";
+import { bytes20, bytes32, fromHex, millionths, u32, u8 } from "./bytes.js";
 import type { Kind } from "./kind.js";
 import { Fields, type Part, encodeParts, leftAfter, legsWithParts } from "./parts.js";
 import { detailsOf } from "./sale.js";
@@ -16,15 +16,24 @@ export interface CaptureTerms {
   /** So many of the last `parts` may exceed their due. */
   raised?: number;
   parts: Part[];
+  /** The one that stands for the hold, on a chain that has fences. */
+  fence?: number;
+  /** What must be left of the hold, if the capture says. It needs a `fence`. */
+  held?: Amount;
 }
 
 const KEEPS_OPEN = 1;
 const RAISED_SHIFT = 1;
 
+function readRelease(details: Uint8Array): CaptureTerms {
+  const fields = new Fields(details);
+  const terms = { hold: fields.hex(32), from: fields.hex(20), keep_open: false, parts: [] };
+  return fields.more ? { ...terms, fence: fields.number(4) } : terms;
+}
+
 function readCapture(details: Uint8Array): CaptureTerms {
   const fields = new Fields(details);
   const name = { hold: fields.hex(32), from: fields.hex(20) };
-  if (!fields.more) return { ...name, keep_open: false, parts: [] };
   const flags = fields.number(1);
   const terms = {
     ...name,
@@ -32,7 +41,8 @@ function readCapture(details: Uint8Array): CaptureTerms {
     parts: fields.parts(),
   };
   const raised = flags >> RAISED_SHIFT;
-  return raised ? { ...terms, raised } : terms;
+  const [fence, held] = fields.more ? [fields.number(4), fields.amount()] : [0, "0" as const];
+  return { ...terms, ...(raised > 0 && { raised }), ...(fence > 0 && { fence }), ...(held !== "0" && { held }) };
 }
 
 export const captureKind = {
@@ -47,13 +57,15 @@ export const captureKind = {
 export const releaseKind = {
   name: "release",
   code: 4,
-  legs: ({ payee }, details) => [{ from: readCapture(details).from, to: payee, amount: "0", type: "noted" }],
+  legs: ({ payee }, details) => [{ from: readRelease(details).from, to: payee, amount: "0", type: "noted" }],
 } satisfies Kind;
 
 /** Turns a plain purchase, whose amount is all that is to be taken, into a capture. */
-export function withCapture<T extends Terms>(plain: T, { hold, from, keep_open, raised = 0, parts }: CaptureTerms): T {
+export function withCapture<T extends Terms>(plain: T, terms: CaptureTerms): T {
+  const { hold, from, keep_open, raised = 0, parts, fence, held = "0" } = terms;
+  const fenced = fence ? [u32(fence), millionths(held)] : [];
   const flags = (keep_open ? KEEPS_OPEN : 0) | (raised << RAISED_SHIFT);
-  const details = detailsOf(captureKind, bytes32(hold), bytes20(from), u8(flags), encodeParts(parts));
+  const details = detailsOf(captureKind, bytes32(hold), bytes20(from), u8(flags), encodeParts(parts), ...fenced);
   return {
     ...plain,
     amount: leftAfter(parts, plain.amount, plain.payee, 0n),
@@ -62,18 +74,19 @@ export function withCapture<T extends Terms>(plain: T, { hold, from, keep_open, 
 }
 
 /** Turns a plain purchase into the release of the hold that an account has placed. */
-export function withRelease<T extends Terms>(plain: T, hold: Hex, from: Address): T {
+export function withRelease<T extends Terms>(plain: T, hold: Hex, from: Address, fence?: number): T {
   return {
     ...plain,
     amount: "0",
-    details: detailsOf(releaseKind, bytes32(hold), bytes20(from)),
+    details: detailsOf(releaseKind, bytes32(hold), bytes20(from), ...(fence ? [u32(fence)] : [])),
   };
 }
 
 /** Returns the terms of a capture or a release. */
 export function captureOf({ details }: Pick<Terms, "details">): CaptureTerms | undefined {
   const raw = fromHex(details?.raw ?? "0x");
-  return raw[0] === captureKind.code || raw[0] === releaseKind.code ? readCapture(raw.subarray(1)) : undefined;
+  if (raw[0] === releaseKind.code) return readRelease(raw.subarray(1));
+  return raw[0] === captureKind.code ? readCapture(raw.subarray(1)) : undefined;
 }
 
 /** Returns the account whose money a payment is about: its payer, or for a capture and a release the hold's. */

@@ -1,7 +1,7 @@
 // The kinds that change who has a say over an account. They move no money, and their payee is that account.
 
-import type { Address, Amount, Terms } from "./api.js";
-import { bytes20, fromHex, join, u32, u64 } from "./bytes.js";
+import type { Address, Amount, Hex, Terms } from "./api.js";
+import { Tag, bytes20, fromHex, hash, join, toHex, u32, u64, u8 } from "./bytes.js";
 import { type Grant, encodeGrant, readGrant } from "./grant.js";
 import type { Kind } from "./kind.js";
 import { Fields } from "./parts.js";
@@ -22,8 +22,10 @@ const ACTIONS = {
   stop_account: [],
   resume_account: ["version"],
   recover_account: ["version", "key"],
+  keep_only_keys: ["guardian", "keep"],
 };
 const FIRST_CODE = 24;
+const KEY_TAG_SIZE = 16;
 
 export interface KeyChange<Money = Amount> {
   action: keyof typeof ACTIONS;
@@ -34,6 +36,8 @@ export interface KeyChange<Money = Amount> {
   grant?: Grant<Money>;
   /** Left out of a `set_guardian` that removes the guardian. */
   guardian?: Guardian;
+  /** The tags of the keys that a `keep_only_keys` keeps beside its signer: see `keyTag`. */
+  keep?: Hex[];
 }
 
 export const keyKinds = Object.keys(ACTIONS).map(
@@ -56,13 +60,18 @@ export function encodeGuardian(guardian: Guardian | undefined): Uint8Array {
   return guardian ? join(bytes20(guardian.account), u32(guardian.delay_seconds)) : new Uint8Array(24);
 }
 
+/** Names a key together with its grant. So one whose grant a thief has changed is no longer the one that was meant. */
+export const keyTag = (key: Address, grant: Grant): Hex =>
+  toHex(hash(Tag.key, bytes20(key), encodeGrant(grant)).subarray(0, KEY_TAG_SIZE));
+
 /** Returns the details of a change of keys. */
-export function keyChangeDetails({ action, version, key, grant, guardian }: KeyChange<Amount | bigint>) {
+export function keyChangeDetails({ action, version, key, grant, guardian, keep = [] }: KeyChange<Amount | bigint>) {
   const parts: Uint8Array[] = [];
   if (has(action, "version")) parts.push(u64(version!));
   if (has(action, "key")) parts.push(bytes20(key!));
   if (has(action, "grant")) parts.push(encodeGrant(grant!));
   if (has(action, "guardian")) parts.push(encodeGuardian(guardian));
+  if (has(action, "keep")) parts.push(u8(keep.length), ...keep.map((tag) => fromHex(tag)));
   const kind = keyKinds.find(({ name }) => name === action)!;
   return detailsOf(kind, ...parts);
 }
@@ -78,5 +87,6 @@ export function keyChangeOf({ details }: Pick<Terms, "details">): KeyChange | un
   if (has(action, "key")) change.key = fields.hex(20);
   if (has(action, "grant")) change.grant = readGrant(fields);
   const guardian = has(action, "guardian") && readGuardian(fields);
+  if (has(action, "keep")) change.keep = Array.from({ length: fields.number(1) }, () => fields.hex(KEY_TAG_SIZE));
   return guardian ? { ...change, guardian } : change;
 }

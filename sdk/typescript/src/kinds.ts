@@ -3,6 +3,7 @@
 import type { Terms } from "./api.js";
 import { fromHex } from "./bytes.js";
 import { MalformedError } from "./errors.js";
+import { cancelKind } from "./kind-cancel.js";
 import { captureKind, releaseKind } from "./kind-capture.js";
 import { keyKinds } from "./kind-keys.js";
 import type { Kind } from "./kind.js";
@@ -16,7 +17,17 @@ const refund: Kind = { name: "refund", identity: (terms) => ({ ...terms, amount:
 /** A row of a payout. Its details are the payout's id, the row's rank and the run's plan. */
 export const payoutKind = { name: "payout", code: 16 } satisfies Kind;
 
-export const KINDS: Kind[] = [purchase, refund, saleKind, holdKind, captureKind, releaseKind, payoutKind, ...keyKinds];
+export const KINDS: Kind[] = [
+  purchase,
+  refund,
+  saleKind,
+  holdKind,
+  captureKind,
+  releaseKind,
+  cancelKind,
+  payoutKind,
+  ...keyKinds,
+];
 
 /** Refuses a kind that this library does not know, which may not be a payment at all. */
 export function kindOfTerms({ details, refunds }: Pick<Terms, "details" | "refunds">): Kind {

@@ -16,6 +16,9 @@ export const REASONS: Readonly<Record<Reason, string>> = {
   already_paid: "it has been paid already",
   request_too_old:
     "the network has just been upgraded, and cannot tell whether this request was paid before: ask the shop, and get a new request in a minute",
+  overtaken: "another attempt at the same payment was declined first, which rules this one out",
+  withdrawn: "the payer has called the payment off",
+  request_cancelled: "the shop has cancelled the request",
   payout_changed: "another run, with other rows, has paid under the payout's id meanwhile",
   not_allowed:
     "the change cannot follow the present validators, operators or open cases, or the issuer's key is revoked, limited or stopped",
@@ -40,6 +43,9 @@ export const REASON_NUMBERS: Readonly<Record<Reason, number>> = {
   payer_frozen: 10,
   payee_frozen: 11,
   storage_reserve: 15,
+  overtaken: 16,
+  withdrawn: 17,
+  request_cancelled: 18,
 };
 
 /** The number of a reason, if there can be one of that name. Those of later versions end in their number. */

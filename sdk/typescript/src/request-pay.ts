@@ -121,7 +121,7 @@ export async function recordedPayment(
   const fields = new Fields(fromHex(value));
   const attempt = { extra: BigInt(fields.amount()), retry: fields.number(4), expiry: fields.number(4) };
   const place = { lane: fields.number(1), seq: fields.number(8), time: fields.number(8) * SLOT_MS };
-  const { chain_id, ...terms } = purchaseOf(request, owner, attempt);
+  const { chain_id, ...terms } = purchaseOf(request, owner, { ...attempt, fence: fields.more ? fields.number(4) : 0 });
   return { id: purchaseId({ chain_id, ...terms }), ...terms, ...place, outcome: "paid", level: "final", record };
 }
 

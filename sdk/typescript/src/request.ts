@@ -133,12 +133,14 @@ export interface Attempt {
   /** The purchase's own, if the request is lasting or reusable. The salt is too, if it is reusable. */
   expiry?: number;
   salt?: Hex;
+  /** The one that stands for the payer at the request, on a chain that has fences. */
+  fence?: number;
 }
 
 /** Returns the purchase that makes an attempt at a request. */
 export function purchaseOf(request: PaymentRequest, payer: Hex, attempt: Attempt = {}): Purchase {
   const { chain_id, payee, reference, since = 0, open = false, hold_seconds } = request;
-  const { extra = 0n, retry = 0 } = attempt;
+  const { extra = 0n, retry = 0, fence } = attempt;
   if (extra !== 0n && !open) throw new MalformedError("the request fixes the amount, and takes no tip");
   const reusable = isReusable(request);
   // With the link's own expiry, it would be charged only in the link's last minute.
@@ -154,12 +156,13 @@ export function purchaseOf(request: PaymentRequest, payer: Hex, attempt: Attempt
     expiry,
     salt,
   };
-  if (isPlain(request) && !retry) return plain;
+  if (isPlain(request) && !retry && !fence) return plain;
   const terms = join(flag(open), millionths(`${extra}`), u32(retry), u32(since), u32(since && request.expiry));
   const purchase = withSale(plain, {
     parts: parseParts(request.parts),
     hold_until: hold_seconds && expiry + hold_seconds,
     request: !reusable && terms.some(Boolean) ? toHex(terms) : undefined,
+    fence,
   });
   return savable(purchase);
 }
@@ -176,7 +179,11 @@ export function attemptsRequest(receipt: Execution, stored: PaymentRequest): boo
   try {
     const terms = new Fields(fromHex(saleOf(receipt).request ?? "0x").subarray(1));
     const added = terms.more && { extra: BigInt(terms.amount()), retry: terms.number(4) };
-    const purchase = purchaseOf(request, receipt.payer, { ...added, expiry: receipt.expiry });
+    const purchase = purchaseOf(request, receipt.payer, {
+      ...added,
+      expiry: receipt.expiry,
+      fence: saleOf(receipt).fence,
+    });
     const fields = ["payee", "amount", "reference", "expiry"] as const;
     return fields.every((field) => receipt[field] === purchase[field]) && receipt.id === purchaseId(purchase);
   } catch (failure) {

@@ -17,9 +17,11 @@ export interface SaleTerms {
   hold_until?: number;
   /** What the purchase says of the request that it pays. */
   request?: Hex;
+  /** Makes the purchase an attempt that names a fence. */
+  fence?: number;
 }
 
-const [HAS_PARTS, HAS_HOLD, HAS_REQUEST] = [1, 2, 4];
+const [HAS_PARTS, HAS_HOLD, HAS_REQUEST, HAS_FENCE] = [1, 2, 4, 8];
 const LONGEST_HOLD_DAYS = 31;
 
 function readSale(details: Uint8Array): { terms: SaleTerms; held: Amount } {
@@ -29,6 +31,7 @@ function readSale(details: Uint8Array): { terms: SaleTerms; held: Amount } {
   if (flags & HAS_PARTS) terms.parts = fields.parts();
   if (flags & HAS_HOLD) [terms.hold_until, held] = [fields.number(4), fields.amount()];
   if (flags & HAS_REQUEST) terms.request = fields.hex(fields.number(1));
+  if (flags & HAS_FENCE) terms.fence = fields.number(4);
   return { terms, held };
 }
 
@@ -52,14 +55,20 @@ export const detailsOf = ({ name, code }: { name: string; code: number }, ...fie
 });
 
 /** Returns a plain purchase, whose amount is the whole price, with a sale's terms added. */
-export function withSale<T extends Omit<Terms, "payer">>(plain: T, { parts = [], hold_until, request }: SaleTerms): T {
+export function withSale<T extends Omit<Terms, "payer">>(plain: T, terms: SaleTerms): T {
+  const { parts = [], hold_until, request, fence } = terms;
   const own = leftAfter(parts, plain.amount, plain.payee);
-  const flags = (parts.length > 0 ? HAS_PARTS : 0) + (hold_until ? HAS_HOLD : 0) + (request ? HAS_REQUEST : 0);
+  const flags =
+    (parts.length > 0 ? HAS_PARTS : 0) +
+    (hold_until ? HAS_HOLD : 0) +
+    (request ? HAS_REQUEST : 0) +
+    (fence ? HAS_FENCE : 0);
   if (flags === 0) return plain;
   const fields = [u8(flags)];
   if (parts.length > 0) fields.push(encodeParts(parts));
   if (hold_until) fields.push(u32(hold_until), millionths(plain.amount));
   if (request) fields.push(u8(fromHex(request).length), fromHex(request));
+  if (fence) fields.push(u32(fence));
   return { ...plain, amount: hold_until ? "0" : own, details: detailsOf(hold_until ? holdKind : saleKind, ...fields) };
 }
 
