@@ -108,7 +108,7 @@ func TestValuesOutOfRangeAreRefused(t *testing.T) {
 	refuses(t, "a sub-block too long", sub, func(s *SubBlock) { s.Payments = make([]Payment, MaxSubBlockPayments+1) })
 	refuses(t, "part 0", header, func(h *Header) { h.Part = 0 })
 	refuses(t, "part 6", header, func(h *Header) { h.Part = PartialsPerBlock + 1 })
-	refuses(t, "a count too high", header, func(h *Header) { h.Count = MaxPartialPayments + 1 })
+	refuses(t, "a count too high", header, func(h *Header) { h.Count = countLimit + 1 })
 	refuses(t, "a term too high", header, func(h *Header) { h.Term = MaxTerm + 1 })
 	refuses(t, "other contents", s.whole.Partial, func(p *Partial) { p.Refs = nil })
 	refuses(t, "another body", *s.whole, func(w *Whole) {

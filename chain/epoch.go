@@ -186,7 +186,7 @@ func (p *EpochProof) Read(d *Decoder) {
 	for i := range p.Path {
 		d.Fill(p.Path[i][:])
 	}
-	p.Headers = make([]Header, d.Count(PartialsPerBlock, HeaderSize))
+	p.Headers = make([]Header, d.Count(PartialsPerBlock, MinHeaderSize))
 	for i := range p.Headers {
 		p.Headers[i].Read(d)
 	}
@@ -212,7 +212,7 @@ func (list EpochProofs) Append(b []byte) []byte {
 
 // Read reads what Append wrote.
 func (list *EpochProofs) Read(d *Decoder) {
-	*list = make(EpochProofs, d.Count(int(MaxEpoch), HeaderSize))
+	*list = make(EpochProofs, d.Count(int(MaxEpoch), MinHeaderSize))
 	for i := range *list {
 		(*list)[i] = new(EpochProof)
 		(*list)[i].Read(d)

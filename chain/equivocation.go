@@ -90,5 +90,5 @@ func (list Equivocations) Append(b []byte) []byte { return appendList(b, list) }
 
 // Read reads what Append wrote.
 func (list *Equivocations) Read(d *Decoder) {
-	*list = readList[Equivocation](d, MaxEquivocations, 2*HeaderSize)
+	*list = readList[Equivocation](d, MaxEquivocations, 2*MinHeaderSize)
 }

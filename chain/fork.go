@@ -59,7 +59,7 @@ func (p *LockProof) Append(b []byte) []byte {
 // Read reads what Append wrote. It checks no signature.
 func (p *LockProof) Read(d *Decoder) {
 	p.Ancestor.Read(d)
-	p.Headers = make([]Header, d.Count(MaxAnchorHeaders, HeaderSize))
+	p.Headers = make([]Header, d.Count(MaxAnchorHeaders, MinHeaderSize))
 	for i := range p.Headers {
 		p.Headers[i].Read(d)
 	}

@@ -5,8 +5,14 @@ import (
 	"fmt"
 )
 
-// MaxPartialPayments is the most payments in one partial block. A receipt's index in it has 16 bits.
-const MaxPartialPayments = 1 << 16
+const (
+	// MaxPartialPayments is the most payments in one partial block in any version that this code implements: see [Rules.PartialPayments].
+	MaxPartialPayments = 1 << 18
+	// ProposedPayments is the most that validators propose or vote for, and so what their buffers are sized for. Every version allows it.
+	ProposedPayments = 1 << 16
+	// countLimit is what the formats have room for. A client accepts it, since a later version may allow that many.
+	countLimit = 1 << 24
+)
 
 // A Position names one partial block.
 type Position struct {
@@ -27,6 +33,8 @@ func (p *Position) read(d *Decoder) {
 
 // A Header is the signed summary of a partial block.
 type Header struct {
+	// Version is that of the header's epoch, or 0 before [Rules.VersionedHeaders].
+	Version uint8 `json:"version,omitzero"`
 	// Seq counts partial blocks since genesis, which is 0.
 	Seq   uint64 `json:"seq"`
 	Block uint64 `json:"block"`
@@ -50,9 +58,11 @@ type Header struct {
 	Receipts Hash   `json:"receipts"`
 	// StateRoot commits to the ledger at the end of StateBlock, an earlier, final
 	// block. Each block's root is signed in turn; block 0 has none.
-	StateBlock uint64    `json:"state_block"`
-	StateRoot  Hash      `json:"state_root"`
-	Signature  Signature `json:"signature"`
+	StateBlock uint64 `json:"state_block"`
+	StateRoot  Hash   `json:"state_root"`
+	// Extension commits to whatever later versions add. A client hashes it, and need not know what it stands for.
+	Extension Hash      `json:"extension,omitzero"`
+	Signature Signature `json:"signature"`
 
 	// Hash is derived from the fields above, without the
 	// signature. Sign and Read set it. One that came as JSON is only a claim
@@ -60,8 +70,21 @@ type Header struct {
 	Hash Hash `json:"hash"`
 }
 
-// HeaderSize is the size of an encoded Header.
-const HeaderSize = 8 + 8 + 1 + 1 + 8 + 8 + 8 + 1 + 32 + 32 + 32 + 4 + 32 + 8 + 32 + 64
+// An encoded Header has MinHeaderSize bytes without a version, and MaxHeaderSize with one.
+const (
+	MinHeaderSize = 8 + 8 + 1 + 1 + 8 + 8 + 8 + 1 + 32 + 32 + 32 + 4 + 32 + 8 + 32 + 64
+	MaxHeaderSize = 1 + MinHeaderSize + 32
+)
+
+// LeadingHeader decodes the header with which some data begins, and returns what follows it.
+func LeadingHeader(data []byte) (_ *Header, rest []byte, _ error) {
+	h, d := new(Header), NewDecoder(data)
+	h.Read(d)
+	if rest = d.Rest(); d.Failed() {
+		return nil, nil, d.Finish()
+	}
+	return h, rest, nil
+}
 
 // ErrLink is wrapped by every error about a header that cannot follow its parent.
 var ErrLink = errors.New("broken link")
@@ -122,7 +145,7 @@ func (h *Header) Sign(chain Hash, key PrivateKey) {
 
 // sum needs no chain id: the parents lead back to the genesis, whose hash it is.
 func (h *Header) sum() Hash {
-	var fields [HeaderSize]byte
+	var fields [MaxHeaderSize]byte
 	return TagHeader.Sum(h.appendUnsigned(fields[:0]))
 }
 
@@ -133,17 +156,28 @@ func (h *Header) digest(chain Hash) Hash { return TagProposal.Sum(chain[:], h.Ha
 func (h *Header) Append(b []byte) []byte { return append(h.appendUnsigned(b), h.Signature[:]...) }
 
 func (h *Header) appendUnsigned(b []byte) []byte {
+	versioned := h.Version != 0 || h.Extension != Hash{} // The hash must cover an extension that JSON claims without a version.
+	if versioned {
+		b = append(b, h.Version)
+	}
 	b = be.AppendUint64(be.AppendUint64(b, h.Seq), h.Block)
 	b = be.AppendUint64(AppendBool(append(b, h.Part), h.Closes), uint64(h.Slot))
 	b = be.AppendUint64(be.AppendUint64(b, uint64(h.Term)), h.Index)
 	b = append(append(append(b, byte(h.Next)), h.Parent[:]...), h.Ancestors[:]...)
 	b = append(b, h.Contents[:]...)
 	b = append(be.AppendUint32(b, h.Count), h.Receipts[:]...)
-	return append(be.AppendUint64(b, h.StateBlock), h.StateRoot[:]...)
+	if b = append(be.AppendUint64(b, h.StateBlock), h.StateRoot[:]...); versioned {
+		b = append(b, h.Extension[:]...)
+	}
+	return b
 }
 
 // Read reads what Append wrote. It does not check the signature.
 func (h *Header) Read(d *Decoder) {
+	if h.Version, h.Extension = 0, (Hash{}); d.More() && d.rest[0] != 0 { // No seq is so high that its first byte is set.
+		h.Version = d.Uint8()
+		d.Require(Protocol(h.Version).Rules().VersionedHeaders, "no header names this version")
+	}
 	h.Seq, h.Block, h.Part, h.Closes = d.Uint64(), d.Uint64(), d.Uint8(), d.Bool()
 	h.Slot, h.Term, h.Index, h.Next = Slot(d.Uint64()), ReadTerm(d), d.Uint64(), readValidator(d)
 	d.Fill(h.Parent[:])
@@ -152,9 +186,11 @@ func (h *Header) Read(d *Decoder) {
 	h.Count = d.Uint32()
 	d.Fill(h.Receipts[:])
 	h.StateBlock = d.Uint64()
-	d.Fill(h.StateRoot[:])
+	if d.Fill(h.StateRoot[:]); h.Version != 0 {
+		d.Fill(h.Extension[:])
+	}
 	d.Fill(h.Signature[:])
 	d.Require(h.Part >= 1 && h.Part <= PartialsPerBlock, "no such part")
-	d.Require(h.Count <= MaxPartialPayments, "too many payments")
+	d.Require(h.Count <= countLimit, "too many payments")
 	h.Hash = h.sum()
 }

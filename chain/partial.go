@@ -13,7 +13,7 @@ type Partial struct {
 	Marks []Mark
 }
 
-// ListsHash returns the hash of the refs and the marks, for [SealContents].
+// ListsHash returns the hash of the refs and the marks, for [Header.Commit].
 func (p *Partial) ListsHash() Hash { return TagContents.Sum(p.appendContents(nil)) }
 
 // IsBlank reports whether the header is that of a partial block without sub-blocks, in which the marks of so many lanes are zero.

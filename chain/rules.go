@@ -19,6 +19,10 @@ const (
 type Rules struct {
 	// OldestClient is the lowest version that a client must implement to read a chain of this version.
 	OldestClient Protocol
+	// PartialPayments is the most payments in one partial block.
+	PartialPayments int
+	// VersionedHeaders says that a header names its version, and has a [Header.Extension].
+	VersionedHeaders bool
 	// Records says that the ledger may keep records.
 	Records bool
 	// P256 says that P-256 keys can sign, plainly and with WebAuthn.
@@ -104,6 +108,7 @@ var rules = func() (all [LatestProtocol + 1]Rules) {
 
 func version1(r *Rules) {
 	r.OldestClient = 1
+	r.PartialPayments = 1 << 16
 	r.MarkerLifetime = 15 * time.Second
 }
 
@@ -151,6 +156,8 @@ func version4(r *Rules) {
 
 func version5(r *Rules) {
 	r.OldestClient = 5
+	r.PartialPayments = MaxPartialPayments
+	r.VersionedHeaders = true
 	r.ProvesAbsence = true
 	r.FencesDeclines = true
 	r.CapsRefunds = true

@@ -112,7 +112,7 @@ func (list Attestations) Append(b []byte) []byte { return appendList(b, list) }
 
 // Read reads what Append wrote.
 func (list *Attestations) Read(d *Decoder) {
-	*list = readList[Attestation](d, MaxValidators+int(StageHandover), HeaderSize)
+	*list = readList[Attestation](d, MaxValidators+int(StageHandover), MinHeaderSize)
 }
 
 func appendList[T interface{ Append([]byte) []byte }](b []byte, list []T) []byte {

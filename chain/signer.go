@@ -1,10 +1,6 @@
 package chain
 
-import (
-	"bytes"
-	"crypto/sha256"
-	"fmt"
-)
+import "fmt"
 
 // A key of any scheme is named by its address. An account's first key is the one with the account's own address.
 
@@ -58,52 +54,4 @@ func (p *Payment) Admissible(version Protocol) error {
 		return fmt.Errorf("the chain runs version %d of the protocol, which has no act %q", version, p.Act.Kind())
 	}
 	return p.Kind().Admits(&p.Purchase, version)
-}
-
-// listsBytes is how much of Header.Contents stands for the lists in every version. With [Rules.AccountKeys] the rest stands for the signers.
-// They are not in the receipts' leaves, so a till that knows nothing of added keys can still verify what one pays.
-const listsBytes = 16
-
-// SealContents returns what Header.Contents must be, given [Partial.ListsHash] and the receipts.
-func SealContents(lists Hash, receipts []Receipt, version Protocol) Hash {
-	if version.Rules().AccountKeys {
-		signers := signersHash(receipts)
-		copy(lists[listsBytes:], signers[:])
-	}
-	return lists
-}
-
-// signersHash is zero if only first keys have signed.
-func signersHash(receipts []Receipt) (sum Hash) {
-	var rows []byte
-	for i := range receipts {
-		if r := &receipts[i]; r.HasSigner() {
-			if rows == nil {
-				rows = []byte{byte(TagSigners)}
-			}
-			rows = append(be.AppendUint32(rows, uint32(i)), r.Signer[:]...)
-		}
-	}
-	if rows != nil {
-		sum = sha256.Sum256(rows)
-	}
-	return sum
-}
-
-// HasLists reports whether the header commits to the refs and marks of a partial block.
-func (h *Header) HasLists(p *Partial) bool {
-	lists := p.ListsHash()
-	return bytes.Equal(h.Contents[:listsBytes], lists[:listsBytes])
-}
-
-// CheckSigners fails unless the header commits to the receipts' signers.
-func (h *Header) CheckSigners(receipts []Receipt, version Protocol) error {
-	var stated [len(Hash{}) - listsBytes]byte
-	if version.Rules().AccountKeys {
-		copy(stated[:], h.Contents[listsBytes:])
-	}
-	if signers := signersHash(receipts); !bytes.HasPrefix(signers[:], stated[:]) {
-		return fmt.Errorf("%w: the signers in partial block %d differ from its header", ErrMalformed, h.Seq)
-	}
-	return nil
 }

@@ -26,16 +26,16 @@ func TestAPaymentNamesTheAccountThatItsKeySignsFor(t *testing.T) {
 
 func TestAHeaderCommitsToSignersThatLeavesLeaveOut(t *testing.T) {
 	partial, receipts := Partial{Marks: make([]Mark, 2)}, []Receipt{{}, {Signer: Address{1}}}
-	partial.Contents = SealContents(partial.ListsHash(), receipts, LatestProtocol)
-	if err := partial.CheckSigners(receipts, LatestProtocol); err != nil || !partial.HasLists(&partial) || receipts[0].Leaf() != receipts[1].Leaf() {
+	partial.Commit(partial.ListsHash(), receipts, LatestProtocol)
+	if err := partial.CheckCommitments(receipts, LatestProtocol); err != nil || !partial.HasLists(&partial) || receipts[0].Leaf() != receipts[1].Leaf() {
 		t.Fatal(err)
 	}
 	for name, lie := range map[string][]Receipt{"left out": {{}, {}}, "moved": {receipts[1], {}}, "changed": {{}, {Signer: Address{2}}}} {
-		if partial.CheckSigners(lie, LatestProtocol) == nil {
+		if partial.CheckCommitments(lie, LatestProtocol) == nil {
 			t.Errorf("a signer can be %s", name)
 		}
 	}
-	if partial.CheckSigners(receipts, FirstProtocol) == nil || SealContents(Hash{31: 1}, nil, FirstProtocol) != (Hash{31: 1}) {
+	if partial.Commit(Hash{31: 1}, nil, FirstProtocol); partial.CheckCommitments(receipts, FirstProtocol) == nil || partial.Contents != (Hash{31: 1}) {
 		t.Error("the first version has signers")
 	}
 }

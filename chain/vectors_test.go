@@ -193,6 +193,7 @@ func (s *sample) vectors() object {
 			"provisional": s.receiptProof(Provisional), "locked": s.receiptProof(Locked), "final": s.receiptProof(Final),
 		},
 		"balance_proof": s.balanceProof(),
+		"version_5":     s.version5Vectors(),
 		"fork":          object{"fork": s.fork(), "encoded": Bytes(s.fork().Append(nil))},
 	}
 }

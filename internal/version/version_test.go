@@ -8,7 +8,7 @@ import (
 
 func TestEveryFileNamesTheSameVersion(t *testing.T) {
 	for file, pattern := range map[string]string{
-		"CHANGELOG.md":                `(?m)^## (\S+)`,
+		"CHANGELOG.md":                `(?m)^## (\d\S+)`,
 		"sdk/typescript/package.json": `"version": "(.*)"`,
 	} {
 		text, err := os.ReadFile("../../" + file)

@@ -72,7 +72,7 @@ func (n *Node) build(closes bool, receipts []chain.Receipt) *replica.Executed {
 	// There are no sub-blocks. A count in their place makes every partial block a new one.
 	network.signed++
 	binary.BigEndian.PutUint64(header.Contents[:], network.signed)
-	header.Contents = chain.SealContents(header.Contents, receipts, executed.Protocol())
+	header.Commit(header.Contents, receipts, executed.Protocol())
 	header.Sign(network.Network.ID, network.KeyOf(n.committee(header.Term).Key(header.Proposer())))
 	executed.Header = header
 	return executed

@@ -38,7 +38,7 @@ func (n *Node) Seal(closes bool, edit func(*chain.Whole), payments ...chain.Paym
 		sub.Sign(network.ValidatorKeys[0])
 		whole.Refs = append(whole.Refs, sub.Ref())
 	}
-	whole.Contents = chain.SealContents(whole.ListsHash(), executed.Receipts, executed.Protocol())
+	whole.Commit(whole.ListsHash(), executed.Receipts, executed.Protocol())
 	whole.Sign(network.Network.ID, network.ValidatorKeys[whole.Proposer()])
 	executed.Header = whole.Header
 	n.Store.Put(store.Wholes, whole.Seq, whole.Append(nil))

@@ -141,7 +141,9 @@ func (c *checker) execute(p *history.Partial, subs []*chain.SubBlock) {
 		}
 	}
 	c.model.EndPartial(h.Slot, int(h.Count))
-	if h.CheckSigners(receipts, at.Committee.Version()) != nil {
+	if version := at.Committee.Version(); version.Rules().VersionedHeaders != (chain.Protocol(h.Version) == version) || h.Extension != (chain.Hash{}) {
+		c.violate(WholeSubBlocks, "a header is not of its epoch's version", "partial block %d", h.Seq)
+	} else if h.CheckCommitments(receipts, at.Committee.Version()) != nil {
 		c.violate(WholeSubBlocks, "signers differ from what the header commits to", "partial block %d", h.Seq)
 	}
 	executed := partial{header: *h, before: before, count: c.payments - before}

@@ -29,7 +29,7 @@ func (m replayMemory) add(id chain.ID, seq uint64, index int, outcome chain.Outc
 		m[id.Expiry()] = bucket
 	}
 	bucket.count++
-	row := binary.BigEndian.AppendUint64(append(make([]byte, 0, 39), id[4:]...), seq)
+	row := binary.BigEndian.AppendUint64(append(make([]byte, 0, 39), id[4:]...), uint64(index/65536)<<56+seq)
 	bucket.digest.Write(append(binary.BigEndian.AppendUint16(row, uint16(index)), byte(outcome)))
 }
 

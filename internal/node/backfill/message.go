@@ -180,7 +180,7 @@ func check(network *chain.Network, p *replica.Piece, hash chain.Hash) error {
 		return fmt.Errorf("%w: it is not on this chain", chain.ErrLink)
 	case !p.Brief && chain.ReceiptsRoot(p.Receipts) != p.Header.Receipts:
 		return fmt.Errorf("%w: its outcomes are not those of its header", chain.ErrProof)
-	case p.CheckSigners(p.Receipts, network.CommitteeOf(p.Term.Epoch()).Version()) != nil:
+	case p.CheckCommitments(p.Receipts, network.CommitteeOf(p.Term.Epoch()).Version()) != nil:
 		return fmt.Errorf("%w: its signers are not those of its header", chain.ErrProof)
 	case c != nil && (c.Seq != p.Seq || c.Hash != p.Hash):
 		return fmt.Errorf("%w: its certificate is for another", chain.ErrProof)

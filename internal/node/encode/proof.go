@@ -43,7 +43,10 @@ func appendProof(b []byte, p *chain.ReceiptProof) []byte {
 }
 
 func appendHeader(b []byte, h *chain.Header) []byte {
-	b = appendNumber(b, `{"seq":`, h.Seq)
+	if b = append(b, '{'); h.Version != 0 {
+		b = append(appendNumber(b, `"version":`, uint64(h.Version)), ',')
+	}
+	b = appendNumber(b, `"seq":`, h.Seq)
 	b = appendNumber(b, `,"block":`, h.Block)
 	b = appendNumber(b, `,"part":`, uint64(h.Part))
 	b = strconv.AppendBool(append(b, `,"closes":`...), h.Closes)
@@ -58,6 +61,9 @@ func appendHeader(b []byte, h *chain.Header) []byte {
 	b = appendHex(b, `,"receipts":`, h.Receipts[:])
 	b = appendNumber(b, `,"state_block":`, h.StateBlock)
 	b = appendHex(b, `,"state_root":`, h.StateRoot[:])
+	if h.Extension != (chain.Hash{}) {
+		b = appendHex(b, `,"extension":`, h.Extension[:])
+	}
 	b = appendHex(b, `,"signature":`, h.Signature[:])
 	return append(appendHex(b, `,"hash":`, h.Hash[:]), '}')
 }

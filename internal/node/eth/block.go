@@ -110,7 +110,7 @@ func (s *Service) describeHeader(b *block) (object, error) {
 	header := &types.Header{
 		Number: new(big.Int).SetUint64(b.Seq), Time: uint64(b.Slot.Start().Unix()), Root: common.Hash(b.StateRoot),
 		UncleHash: types.EmptyUncleHash, TxHash: types.EmptyTxsHash, ReceiptHash: types.EmptyReceiptsHash,
-		GasLimit: chain.MaxPartialPayments * chain.TransferGas, GasUsed: uint64(len(b.transactions)) * chain.TransferGas,
+		GasLimit: uint64(max(chain.Protocol(b.Version), chain.FirstProtocol).Rules().PartialPayments) * chain.TransferGas, GasUsed: uint64(len(b.transactions)) * chain.TransferGas,
 		Difficulty: new(big.Int), BaseFee: new(big.Int), MixDigest: common.Hash(b.Hash),
 	}
 	if b.Seq > 0 {
@@ -129,7 +129,7 @@ func (s *Service) describeHeader(b *block) (object, error) {
 			delete(o, name)
 		}
 	}
-	o["hash"], o["size"] = b.hash(), hexutil.Uint64(chain.HeaderSize)
+	o["hash"], o["size"] = b.hash(), hexutil.Uint64(len(b.Append(nil)))
 	return o, nil
 }
 

@@ -49,7 +49,7 @@ const (
 	// subflowSilence outlasts several losses of the same packet, since one stuck subflow does no harm.
 	subflowSilence = 30 * time.Second
 	// maxDownward holds the largest partial block.
-	maxDownward = 16 << 20
+	maxDownward = 256 * chain.ProposedPayments
 	// maxUpward holds the evidence of a fork among the most validators, with over a hundred headers.
 	maxUpward = 64 << 10
 )

@@ -171,7 +171,7 @@ func decodeUpward(data []byte) (message any, err error) {
 }
 
 func (s *status) encode() []byte {
-	b := chain.AppendBool(append(make([]byte, 0, chain.HeaderSize+96), kindStatus), s.sameHead)
+	b := chain.AppendBool(append(make([]byte, 0, chain.MaxHeaderSize+96), kindStatus), s.sameHead)
 	if !s.sameHead {
 		b = s.header.Append(b)
 	}

@@ -16,7 +16,7 @@ func (n *node) loop(stop <-chan struct{}, disk *disk) error {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	var leaveBy <-chan time.Time
-	pace := health.Meter{Memory: chain.SlotDuration, Sample: chain.MaxPartialPayments / 4}
+	pace := health.Meter{Memory: chain.SlotDuration, Sample: chain.ProposedPayments / 4}
 	for !n.core.Left() || n.door.Inside() > 0 {
 		first := func() {}
 		select {

@@ -303,7 +303,7 @@ func (r *replay) execute(parent *ledger.Layer, p *partial, summary *Summary) (*l
 		return nil, err
 	}
 	committee := r.Network.CommitteeOf(p.Term.Epoch())
-	if err := p.CheckSigners(p.receipts, committee.Version()); err != nil {
+	if err := p.CheckCommitments(p.receipts, committee.Version()); err != nil {
 		return nil, err
 	}
 	layer, err := r.ledger.Verify(parent, committee, p.Slot, p.receipts, p.parties)

@@ -85,7 +85,7 @@ func (m *StoredHistory) Append(b []byte) []byte {
 }
 
 func (m *History) Read(d *chain.Decoder) {
-	m.Wholes = make([]chain.Whole, d.Count(MaxRun, chain.HeaderSize))
+	m.Wholes = make([]chain.Whole, d.Count(MaxRun, chain.MinHeaderSize))
 	brief := d.Bool()
 	bare := brief && d.Bool()
 	for i := range m.Wholes {

@@ -43,7 +43,7 @@ func (s *Source) holds(want *chain.Header) bool {
 	header, err := s.replica.Header(want.Seq)
 	if err != nil { // the replica does not show all of its tail
 		whole, _ := s.store.Get(store.Wholes, want.Seq)
-		header, err = chain.Decode[chain.Header](whole[:min(len(whole), chain.HeaderSize)])
+		header, _, err = chain.LeadingHeader(whole)
 	}
 	return err == nil && header.Hash == want.Hash
 }

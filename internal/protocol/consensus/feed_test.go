@@ -25,7 +25,7 @@ func TestManyWhoLagAreFedByEachOther(t *testing.T) {
 	}
 	fed := map[chain.Validator]bool{}
 	c.lose = func(p packet) bool {
-		if p.from == source.Self && p.data[0] == kindHistory && len(p.data) > chain.HeaderSize {
+		if p.from == source.Self && p.data[0] == kindHistory && len(p.data) > chain.MaxHeaderSize {
 			fed[p.to] = true
 		}
 		return false

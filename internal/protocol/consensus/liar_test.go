@@ -74,7 +74,7 @@ func (l *liar) commitTo(whole *chain.Whole, receipts []chain.Receipt) {
 
 // entry signs a partial block.
 func (l *liar) entry(whole *chain.Whole) raftlog.Entry {
-	whole.Contents = chain.SealContents(whole.ListsHash(), nil, l.Network.Protocol)
+	whole.Commit(whole.ListsHash(), nil, l.Network.Protocol)
 	whole.Sign(l.Network.ID, l.Key)
 	return raftlog.Entry{Term: whole.Term, Data: chainlog.EncodeEntry(&whole.Partial)}
 }

@@ -9,7 +9,7 @@ import (
 
 const (
 	// idleRate is the speed that a Meter assumes for the payments that it has not seen: half of what partial blocks can hold.
-	idleRate = chain.MaxPartialPayments / 2 * float64(time.Second/chain.PartialInterval)
+	idleRate = chain.ProposedPayments / 2 * float64(time.Second/chain.PartialInterval)
 	// A step beyond longestStep means that the process was paused, which says nothing of its speed.
 	longestStep = time.Second
 )

@@ -11,7 +11,7 @@ import (
 const (
 	// maxPooled bounds the payments held for one lane, whatever its owner sends.
 	// Every actBytesPerPayment of an act count as one more, since decoded they can take as much memory.
-	maxPooled, actBytesPerPayment = 8 * chain.MaxPartialPayments, 8
+	maxPooled, actBytesPerPayment = 8 * chain.ProposedPayments, 8
 	// maxExtraBytes keeps the fullest partial block small enough for the one message in which a validator that is behind fetches it.
 	maxExtraBytes = 8 << 20
 	// gapPatience is how long a sub-block waits for a missing one before it, if their owner has gone.
@@ -285,7 +285,7 @@ func (p *Pool) Select(marks []chain.Mark, s Selection, now time.Duration) (chose
 			queues = append(queues, queue{subs: subs})
 		}
 	}
-	for room, extra := chain.MaxPartialPayments, 0; extra < maxExtraBytes && len(queues) > 0 && len(chosen) < chain.MaxPartialSubBlocks; {
+	for room, extra := chain.ProposedPayments, 0; extra < maxExtraBytes && len(queues) > 0 && len(chosen) < chain.MaxPartialSubBlocks; {
 		least := 0
 		for i := range queues {
 			if queues[i].taken < queues[least].taken {
@@ -293,7 +293,7 @@ func (p *Pool) Select(marks []chain.Mark, s Selection, now time.Duration) (chose
 			}
 		}
 		q := &queues[least]
-		wanted := chain.MaxPartialPayments-room < s.Enough || s.lastChanceOf(q.subs[0])
+		wanted := chain.ProposedPayments-room < s.Enough || s.lastChanceOf(q.subs[0])
 		if size := len(q.subs[0].Payments); size <= room && wanted {
 			chosen, extra = append(chosen, q.subs[0]), extra+p.bodyOf(q.subs[0]).extraBytes
 			q.subs, q.taken, room = q.subs[1:], q.taken+size, room-size

@@ -46,7 +46,7 @@ func TestSelectionWithinALane(t *testing.T) {
 			pool.Add(v, time.Second)
 		}
 		var got []chain.Mark
-		for _, chosen := range pool.Select([]chain.Mark{mark(1, 2)}, Selection{Slot: now, Enough: chain.MaxPartialPayments}, time.Second+test.waited) {
+		for _, chosen := range pool.Select([]chain.Mark{mark(1, 2)}, Selection{Slot: now, Enough: chain.ProposedPayments}, time.Second+test.waited) {
 			got = append(got, chosen.Mark)
 		}
 		if fmt.Sprint(got) != test.want {
@@ -56,7 +56,7 @@ func TestSelectionWithinALane(t *testing.T) {
 }
 
 func TestAnEqualShareIsAFloorAndNoCap(t *testing.T) {
-	const all, size = chain.MaxPartialPayments, 256
+	const all, size = chain.ProposedPayments, 256
 	for _, test := range []struct{ offered, want [4]int }{
 		{[4]int{2 * all}, [4]int{all}},
 		{[4]int{2 * all, size, size, size}, [4]int{all - 3*size, size, size, size}},
@@ -70,7 +70,7 @@ func TestAnEqualShareIsAFloorAndNoCap(t *testing.T) {
 			}
 		}
 		var got [4]int
-		for _, sub := range pool.Select(make([]chain.Mark, 4), Selection{Slot: now, Enough: chain.MaxPartialPayments}, 0) {
+		for _, sub := range pool.Select(make([]chain.Mark, 4), Selection{Slot: now, Enough: chain.ProposedPayments}, 0) {
 			got[sub.Lane] += len(sub.Payments)
 		}
 		if got != test.want {
@@ -86,7 +86,7 @@ func TestManySmallSubBlocksFitAPartialBlockAndCrowdOutNobody(t *testing.T) {
 	}
 	other := subBlock(1, mark(1, 1), now, 100)
 	pool.Add(other, 0)
-	if chosen := pool.Select(make([]chain.Mark, 2), Selection{Slot: now, Enough: chain.MaxPartialPayments}, 0); len(chosen) != chain.MaxPartialSubBlocks || !slices.Contains(chosen, other.sub) {
+	if chosen := pool.Select(make([]chain.Mark, 2), Selection{Slot: now, Enough: chain.ProposedPayments}, 0); len(chosen) != chain.MaxPartialSubBlocks || !slices.Contains(chosen, other.sub) {
 		t.Errorf("chose %d sub-blocks, or not the other lane's", len(chosen))
 	}
 }
@@ -146,7 +146,7 @@ func TestAGapIsWaitedForWhileItIsBeingCheckedButNotAtTheCostOfWhatFollows(t *tes
 		pool := NewPool(1)
 		pool.Coming = func(_ chain.Validator, m chain.Mark) bool { return m == mark(1, 3) }
 		pool.Add(subBlock(0, mark(1, 9), test.lastSlot, 1), 0)
-		if chosen := pool.Select([]chain.Mark{mark(1, 2)}, Selection{Slot: now, Closes: test.closes, Enough: chain.MaxPartialPayments}, 2*gapPatience); len(chosen) != test.want {
+		if chosen := pool.Select([]chain.Mark{mark(1, 2)}, Selection{Slot: now, Closes: test.closes, Enough: chain.ProposedPayments}, 2*gapPatience); len(chosen) != test.want {
 			t.Errorf("%+v: %d are chosen", test, len(chosen))
 		}
 	}
@@ -172,7 +172,7 @@ func TestAWithheldSubBlockHoldsUpTheRestOfItsLaneAndNoOther(t *testing.T) {
 		pool.Add(subBlock(1, mark(1, number+1), now, 1), 0)
 	}
 	var got [2][]uint64
-	for _, sub := range pool.Select(make([]chain.Mark, 2), Selection{Slot: now, Enough: chain.MaxPartialPayments, Withhold: withhold}, gapPatience) {
+	for _, sub := range pool.Select(make([]chain.Mark, 2), Selection{Slot: now, Enough: chain.ProposedPayments, Withhold: withhold}, gapPatience) {
 		got[sub.Lane] = append(got[sub.Lane], sub.Mark.Number)
 	}
 	if fmt.Sprint(got) != "[[1] [1 2 3]]" {
@@ -193,7 +193,7 @@ func TestWithholdIsToldOfALastChanceAndNotAskedAboutWhatHasLapsed(t *testing.T) 
 			return true
 		}
 		pool.Add(subBlock(0, mark(1, 1), test.lastSlot, 1), 0)
-		if chosen := pool.Select(make([]chain.Mark, 1), Selection{Slot: now, Closes: test.closes, Enough: chain.MaxPartialPayments, Withhold: withhold}, 0); len(chosen) > 0 || !slices.Equal(told, test.want) {
+		if chosen := pool.Select(make([]chain.Mark, 1), Selection{Slot: now, Closes: test.closes, Enough: chain.ProposedPayments, Withhold: withhold}, 0); len(chosen) > 0 || !slices.Equal(told, test.want) {
 			t.Errorf("%+v: it was told %v, and %d are chosen", test, told, len(chosen))
 		}
 	}
@@ -244,12 +244,12 @@ func TestAPartialBlockOfTheLargestPaymentsFitsInOneMessage(t *testing.T) {
 	}
 	payment.Endorse(endorsement, chain.NewKey([32]byte{}))
 	pool, payments := NewPool(1), slices.Repeat([]chain.Payment{payment}, chain.MaxSubBlockPayments)
-	for number := range uint64(chain.MaxPartialPayments / chain.MaxSubBlockPayments) {
+	for number := range uint64(chain.ProposedPayments / chain.MaxSubBlockPayments) {
 		v := subBlock(0, mark(1, number+1), now, 0)
 		v.sub.Payments = payments
 		pool.Add(v, 0)
 	}
-	chosen := pool.Select(make([]chain.Mark, 1), Selection{Slot: now, Closes: true, Enough: chain.MaxPartialPayments}, 0)
+	chosen := pool.Select(make([]chain.Mark, 1), Selection{Slot: now, Closes: true, Enough: chain.ProposedPayments}, 0)
 	if size := len(chosen) * len(chosen[0].Append(nil)); size > largestMessage || len(chosen) < 10 {
 		t.Errorf("it has %d sub-blocks, of %d bytes", len(chosen), size)
 	}

@@ -71,7 +71,7 @@ func (s shortfalls) add(holders spread.Set, payments, spare, needed int) bool {
 // while it executes one, and the proposer does that before anyone else can start. So a large one would silence all in turn.
 func (m *Mempool) partialRoom() int {
 	if m.health.Speed() == 0 {
-		return chain.MaxPartialPayments
+		return chain.ProposedPayments
 	}
 	return int(m.health.Speed() * longestPartial.Seconds())
 }

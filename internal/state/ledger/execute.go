@@ -84,7 +84,7 @@ func (l *Ledger) run(layer *Layer, receipts []chain.Receipt, parties []Parties, 
 			if i%warmRun == 0 {
 				layer.warm(x.previews[i:min(i+warmRun, end)])
 			}
-			outcome, reason := x.execute(&receipts[i], &x.previews[i], uint16(i))
+			outcome, reason := x.execute(&receipts[i], &x.previews[i], uint32(i))
 			err = report(i, outcome, reason)
 		}
 	})
@@ -114,7 +114,7 @@ func (t *tables) warm(previews []preview) {
 }
 
 // execute applies the rules that hold for every kind of payment, and leaves the rest to the kind.
-func (x *execution) execute(r *chain.Receipt, p *preview, index uint16) (outcome chain.Outcome, reason chain.Reason) {
+func (x *execution) execute(r *chain.Receipt, p *preview, index uint32) (outcome chain.Outcome, reason chain.Reason) {
 	layer := x.layer
 	switch {
 	case p.outcome != 0:

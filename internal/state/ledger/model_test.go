@@ -66,7 +66,7 @@ func (m *model) execute(p *chain.Payment, index int) (chain.Outcome, chain.Reaso
 	m.noteHold(p, effect.Outcome)
 	if m.Apply(&effect); effect.Outcome.Settles() && p.Transfer == nil {
 		m.used[p.ID] = true
-		m.settled = append(m.settled, ledger.Settlement{ID: p.ID, Seq: m.seq, Index: uint16(index), Outcome: effect.Outcome})
+		m.settled = append(m.settled, ledger.Settlement{ID: p.ID, Seq: m.seq, Index: uint32(index), Outcome: effect.Outcome})
 	}
 	return effect.Outcome, effect.Reason
 }
@@ -142,7 +142,7 @@ func (m *model) root() chain.Hash {
 	be, buckets := binary.BigEndian, map[chain.Expiry][]byte{}
 	for _, s := range m.settled {
 		if expiry := s.ID.Expiry(); expiry.LastSlot() > m.slot {
-			entry := be.AppendUint16(be.AppendUint64(append(buckets[expiry], s.ID[4:]...), s.Seq), s.Index)
+			entry := be.AppendUint16(be.AppendUint64(append(buckets[expiry], s.ID[4:]...), uint64(s.Index/65536)<<56+s.Seq), uint16(s.Index))
 			buckets[expiry] = append(entry, byte(s.Outcome))
 		}
 	}

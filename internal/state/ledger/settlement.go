@@ -11,7 +11,7 @@ import (
 type Settlement struct {
 	ID      chain.ID
 	Seq     uint64
-	Index   uint16 // of its receipt in partial block Seq
+	Index   uint32 // of its receipt in partial block Seq
 	Outcome chain.Outcome
 }
 
@@ -54,17 +54,15 @@ func (s *settlements) reserve(n int) {
 }
 
 // settlementSize is the size of an encoded Settlement. Its bucket states the id's first four bytes.
-const settlementSize = 28 + 8 + 2 + 1
+const settlementSize = 28 + chain.PlaceSize + 1
 
 func (s *Settlement) append(b []byte) []byte {
-	b = be.AppendUint64(append(b, s.ID[4:]...), s.Seq)
-	return append(be.AppendUint16(b, s.Index), byte(s.Outcome))
+	return append(chain.AppendPlace(append(b, s.ID[4:]...), s.Seq, s.Index), byte(s.Outcome))
 }
 
 func (s *Settlement) read(d *chain.Decoder, expiry chain.Expiry) {
 	be.PutUint32(s.ID[:], uint32(expiry))
 	d.Fill(s.ID[4:])
-	s.Seq = d.Uint64()
-	s.Index = uint16(d.Uint8())<<8 | uint16(d.Uint8())
+	s.Seq, s.Index = chain.ReadPlace(d)
 	s.Outcome = chain.Outcome(d.Uint8())
 }

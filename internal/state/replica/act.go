@@ -19,7 +19,7 @@ func actKey(subject string, version uint64) uint64 {
 func actRows(f *chain.Frame, put func(store.Table, uint64, []byte)) {
 	for i := range f.Receipts {
 		if r := &f.Receipts[i]; r.Act != nil && r.Outcome.Settles() {
-			put(store.Acts, actKey(r.Act.Change.Subject(), r.Act.Version), placeOf(f.Header.Seq, uint16(i)).append(nil))
+			put(store.Acts, actKey(r.Act.Change.Subject(), r.Act.Version), placeOf(f.Header.Seq, uint32(i)).append(nil))
 		}
 	}
 }
@@ -71,7 +71,7 @@ func (k *Kept) Act(subject string, version uint64) (api.Payment, error) {
 		}
 		for i := range frame.Receipts {
 			if usesVersion(frame, i, subject, version) {
-				return ps.provenAt(v, placeOf(seq, uint16(i)))
+				return ps.provenAt(v, placeOf(seq, uint32(i)))
 			}
 		}
 	}

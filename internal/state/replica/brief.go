@@ -23,7 +23,7 @@ type Bodies struct {
 // Bodiless returns the partial block at a seq if the replica is still without its sub-blocks but has their list, and otherwise nil.
 func (bd *Bodies) Bodiless(seq uint64) (*chain.Partial, error) {
 	row, err := bd.store.Get(store.Bodiless, seq)
-	if len(row) <= chain.HeaderSize {
+	if _, lists, bad := chain.LeadingHeader(row); row == nil || bad == nil && len(lists) == 0 {
 		return nil, err
 	}
 	partial, err := chain.Decode[chain.Partial](row)
@@ -37,7 +37,7 @@ func (bd *Bodies) LacksBodies(seq uint64) *chain.Header {
 	if row == nil {
 		return nil
 	}
-	header, err := chain.Decode[chain.Header](row[:min(len(row), chain.HeaderSize)])
+	header, _, err := chain.LeadingHeader(row)
 	_ = bd.damaged(err)
 	return header
 }

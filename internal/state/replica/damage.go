@@ -62,7 +62,7 @@ func seqOf(key store.Key) (seq uint64, ok bool) {
 	case store.Headers, store.Certificates, store.Wholes:
 		return key.N, true
 	case store.Receipts:
-		return key.N / runsPerFrame, true
+		return key.N / rowsPerFrame, true
 	default:
 		return 0, false
 	}
@@ -127,7 +127,7 @@ func (hs *History) indexAgain(expiry chain.Expiry, after uint64) bool {
 		}
 		for i := range frame.Receipts {
 			if receipt := &frame.Receipts[i]; receipt.Outcome.Settles() && receipt.Expiry == expiry {
-				row = appendIndexEntry(row, &receipt.ID, placeOf(seq, uint16(i)))
+				row = appendIndexEntry(row, &receipt.ID, placeOf(seq, uint32(i)))
 			}
 		}
 	}

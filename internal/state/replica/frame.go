@@ -116,7 +116,7 @@ func (bs *Blocks) decode(parent *Executed, h *chain.Header, data []byte, runLeng
 		return Decoded{}, fmt.Errorf("%w: the receipts of partial block %d differ from its header", chain.ErrMalformed, h.Seq)
 	}
 	if committee := bs.network().CommitteeOf(h.Term.Epoch()); committee != nil { // Otherwise the header is refused.
-		if err := h.CheckSigners(f.Receipts, committee.Version()); err != nil {
+		if err := h.CheckCommitments(f.Receipts, committee.Version()); err != nil {
 			return Decoded{}, err
 		}
 	}

@@ -260,7 +260,7 @@ func (g *Gap) note(f *chain.Frame) {
 	from := g.above.from
 	for i := range f.Receipts {
 		if r := &f.Receipts[i]; r.Outcome.Settles() && r.Expiry.LastSlot() < from {
-			g.unindexed[r.Expiry] = appendIndexEntry(g.unindexed[r.Expiry], &r.ID, placeOf(f.Header.Seq, uint16(i)))
+			g.unindexed[r.Expiry] = appendIndexEntry(g.unindexed[r.Expiry], &r.ID, placeOf(f.Header.Seq, uint32(i)))
 		}
 	}
 }

@@ -12,18 +12,20 @@ import (
 	"kestrel/internal/state/store"
 )
 
-// A place is where a receipt lies: its partial block's seq above its 16-bit index.
+// A place is where a receipt lies: the third byte of its index, 40 bits of its partial block's seq, and the index's last two bytes.
 type place uint64
 
 const placeSize = 8
 
-func placeOf(seq uint64, index uint16) place { return place(seq<<16 | uint64(index)) }
+func placeOf(seq uint64, index uint32) place {
+	return place(uint64(index>>16)<<56 | seq<<16 | uint64(uint16(index)))
+}
 
 func readPlace(b []byte) place { return place(be.Uint64(b)) }
 
 func (p place) append(b []byte) []byte { return be.AppendUint64(b, uint64(p)) }
-func (p place) seq() uint64            { return uint64(p >> 16) }
-func (p place) index() int             { return int(uint16(p)) }
+func (p place) seq() uint64            { return uint64(p<<8) >> 24 }
+func (p place) index() int             { return int(p>>56)<<16 | int(uint16(p)) }
 
 // indexRows returns a row for each second whose purchases have expired, and are still in the ledger.
 func (r *Writer) indexRows() map[chain.Expiry][]byte {

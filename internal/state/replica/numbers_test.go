@@ -122,7 +122,7 @@ func TestAPostponedFrameWithAnyByteAlteredIsRejected(t *testing.T) {
 	follower.FollowUpTo(source, frames[1].Header.Seq)
 	encoded, ignorant := source.AppendFrame(nil, frames[2]), network.NewNode(replica.Options{})
 	postponed := 0
-	for i := chain.HeaderSize; i < len(encoded); i++ {
+	for i := chain.MinHeaderSize; i < len(encoded); i++ {
 		for _, flip := range []byte{1, 0x40} {
 			altered := slices.Clone(encoded)
 			altered[i] ^= flip

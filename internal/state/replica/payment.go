@@ -130,7 +130,7 @@ func (ps *Payments) ReceiptAt(in chain.Position, index int) (*api.Receipt, error
 	} else if header.Hash != in.Hash || index >= int(header.Count) {
 		return nil, fmt.Errorf("receipt %d of partial block %s: %w", index, in.Hash, ErrNotFound)
 	}
-	return ps.receiptAt(v, placeOf(in.Seq, uint16(index)))
+	return ps.receiptAt(v, placeOf(in.Seq, uint32(index)))
 }
 
 func (ps *Payments) receiptAt(v *view, at place) (*api.Receipt, error) {

@@ -227,7 +227,7 @@ func (r *Writer) VerifyDecoded(parent *Executed, frame Decoded) (*Executed, erro
 		return nil, err
 	}
 	committee := r.Epochs.committeeOf(frame.Header.Term.Epoch())
-	if err := frame.Header.CheckSigners(frame.Receipts, committee.Version()); err != nil {
+	if err := frame.Header.CheckCommitments(frame.Receipts, committee.Version()); err != nil {
 		return nil, err
 	}
 	r.executing.Lock()

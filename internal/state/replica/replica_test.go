@@ -182,7 +182,7 @@ func TestEveryAlteredSnapshotIsRejected(t *testing.T) {
 	node := network.NewNode(replica.Options{})
 	// Only the first header's signature counts. The certificate vouches for the others.
 	for i := range snapshot {
-		if headers := int(snapshot[8]); i >= chain.HeaderSize+9 && i < 9+headers*chain.HeaderSize && (i-9)%chain.HeaderSize >= chain.HeaderSize-64 {
+		if headers := int(snapshot[8]); i >= chain.MinHeaderSize+9 && i < 9+headers*chain.MinHeaderSize && (i-9)%chain.MinHeaderSize >= chain.MinHeaderSize-64 {
 			continue
 		}
 		altered := slices.Clone(snapshot)
@@ -252,7 +252,7 @@ func TestACheckpointThatOutrunsTheIndexIsNotUsed(t *testing.T) {
 }
 
 func TestOpenReportsDamage(t *testing.T) {
-	const receipts = 9 * chain.MaxPartialPayments / 256 // the row of partial block 9's first run
+	const receipts = 9 * 256 // the row of partial block 9's first run
 	for name, damage := range map[string]func(*store.Store){
 		"missing receipts": func(s *store.Store) { s.Delete(store.Receipts, receipts) },
 		"garbled receipts": func(s *store.Store) { s.Put(store.Receipts, receipts, []byte("x")) },
@@ -382,19 +382,25 @@ func TestALostFinalEventIsAGap(t *testing.T) {
 	}
 }
 
-func TestTheLastPaymentOfAFullPartialBlockIsFoundAfterARestart(t *testing.T) {
-	network, node := newNode(replica.Options{})
-	purchases := make([]chain.Purchase, chain.MaxPartialPayments)
-	for i := range purchases {
-		purchases[i] = network.Purchase(0, 1, 1)
-	}
-	node.Finalize(purchases...)
-	network.Slot += 100 // so that only the index remembers them
-	grow(network, node, 2)
-	node.Settle()
-	node.Restart()
-	id := network.ID(purchases[len(purchases)-1])
-	if payment, err := node.Payments.Payment(id, 0, false); payment.State != api.StateFinal || payment.Receipt.ID != id || int(payment.Receipt.Index) != len(purchases)-1 {
-		t.Fatalf("got %+v, %v", payment, err)
+func TestPaymentsThroughoutAFullPartialBlockAreFoundAfterARestart(t *testing.T) {
+	for version, count := range map[chain.Protocol]int{4: 1 << 16, 5: chain.MaxPartialPayments - 300} {
+		network := chaintest.NewNetworkIn(version, 3, 4, 1000)
+		node, purchases := network.NewNode(replica.Options{}), make([]chain.Purchase, count)
+		for i := range purchases {
+			purchases[i] = network.Purchase(0, 1, 1)
+		}
+		node.Finalize(purchases...)
+		for _, memory := range []string{"ledger", "index"} {
+			grow(network, node, 2)
+			node.Settle()
+			node.Restart()
+			for _, i := range []int{0, 255, 256, 1023, 1024, 1<<16 - 1, count / 2, count - 400, count - 1} {
+				id := network.ID(purchases[i])
+				if payment, err := node.Payments.Payment(id, 0, false); payment.State != api.StateFinal || payment.Receipt.ID != id || int(payment.Receipt.Index) != i {
+					t.Fatalf("version %d, from the %s: payment %d is %+v, %v", version, memory, i, payment, err)
+				}
+			}
+			network.Slot += 100
+		}
 	}
 }

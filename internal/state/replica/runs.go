@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 
 	"kestrel/chain"
@@ -10,16 +11,18 @@ import (
 	"kestrel/internal/state/store"
 )
 
-// On disk a frame's receipts lie in runs, a row each, so that looking up
-// one payment costs the same however full its partial block was.
-const (
-	runLength    = 256
-	runsPerFrame = chain.MaxPartialPayments / runLength
-)
+// On disk a frame's receipts lie in runs, so that looking up one payment decodes little however full its partial block was.
+// Each run has a row, unless there are more than rowsPerFrame: then each row has as many runs as it takes.
+const runLength, rowsPerFrame = 256, 256
 
-func runKey(seq uint64, run int) uint64 { return seq*runsPerFrame + uint64(run) }
+func runKey(seq uint64, row int) uint64 { return seq*rowsPerFrame + uint64(row) }
 
-func runCount(h *chain.Header) int { return (int(h.Count) + runLength - 1) / runLength }
+// rowLength returns the number of receipts in each of a frame's rows but the last.
+func rowLength(h *chain.Header) int {
+	return runLength * (1 + max(int(h.Count)-1, 0)/(runLength*rowsPerFrame))
+}
+
+func rowCount(h *chain.Header) int { return (int(h.Count) + rowLength(h) - 1) / rowLength(h) }
 
 // encodeRuns encodes a frame's receipts. The parties say which accounts to give by number.
 func (bs *Blocks) encodeRuns(f *chain.Frame, parties []ledger.Parties) []receiptblock.Run {
@@ -37,9 +40,15 @@ func (bs *Blocks) encodeRuns(f *chain.Frame, parties []ledger.Parties) []receipt
 
 // frameRows gives each of a frame's rows to put, which may keep it.
 func frameRows(f *chain.Frame, runs []receiptblock.Run, put func(store.Table, uint64, []byte)) {
-	put(store.Headers, f.Header.Seq, f.Header.Append(make([]byte, 0, chain.HeaderSize)))
-	for i, run := range runs {
-		put(store.Receipts, runKey(f.Header.Seq, i), run.Bytes)
+	put(store.Headers, f.Header.Seq, f.Header.Append(make([]byte, 0, chain.MaxHeaderSize)))
+	key := runKey(f.Header.Seq, 0)
+	for some := range slices.Chunk(runs, rowLength(&f.Header)/runLength) {
+		row := slices.Clip(some[0].Bytes)
+		for _, run := range some[1:] {
+			row = append(row, run.Bytes...)
+		}
+		put(store.Receipts, key, row)
+		key++
 	}
 	actRows(f, put)
 }
@@ -51,7 +60,7 @@ func (bs *Blocks) pastRows(f *chain.Frame, put func(store.Table, uint64, []byte)
 
 func (r *Writer) deleteFrame(h *chain.Header) {
 	r.store.Delete(store.Headers, h.Seq)
-	for run := range runCount(h) {
+	for run := range rowCount(h) {
 		r.store.Delete(store.Receipts, runKey(h.Seq, run))
 	}
 }
@@ -66,16 +75,22 @@ var idleRunRooms = sync.Pool{New: func() any { return new(runRoom) }}
 
 // loadReceipt returns one of a stored frame's receipts.
 func (bs *Blocks) loadReceipt(h *chain.Header, index int) (chain.Receipt, error) {
-	run, i := index/runLength, index%runLength
-	row, err := bs.storedRun(h, run)
+	row, err := bs.storedRun(h, index/rowLength(h))
 	if err != nil {
 		return chain.Receipt{}, err
 	}
 	room := idleRunRooms.Get().(*runRoom)
 	defer idleRunRooms.Put(room)
-	*room = runRoom{}
-	d, count, wanted := chain.NewDecoder(row), min(int(h.Count)-run*runLength, runLength), room.receipts[i:i+1]
-	named := bs.readReceipts(d, nil, room.receipts[:count], room.parties[:count], h.Slot)
+	d, i, named := chain.NewDecoder(row), index%runLength, true
+	first, wanted := index-index%rowLength(h), room.receipts[i:i+1]
+	for ; first <= index; first += runLength {
+		*room = runRoom{}
+		count := min(int(h.Count)-first, runLength)
+		named = bs.readReceipts(d, nil, room.receipts[:count], room.parties[:count], h.Slot)
+	}
+	if first%rowLength(h) != 0 && first < int(h.Count) {
+		d.Rest() // the row's later runs
+	}
 	d.Require(named && bs.name(nil, wanted, room.parties[i:i+1]), "no such account")
 	if err := d.Finish(); err != nil {
 		return chain.Receipt{}, bs.damaged(err)
@@ -114,7 +129,7 @@ func (bs *Blocks) loadFrame(h *chain.Header) (*chain.Frame, error) {
 // StoredReceipts returns a locked partial block's receipts as they lie on the disk, for another node's DecodeReceipts.
 func (bs *Blocks) StoredReceipts(h *chain.Header) ([]byte, error) {
 	var receipts []byte
-	for run := range runCount(h) {
+	for run := range rowCount(h) {
 		row, err := bs.storedRun(h, run)
 		if err != nil {
 			return nil, err

@@ -44,7 +44,7 @@ func (h *snapshotHead) encode() []byte {
 func decodeSnapshotHead(data []byte, opening *ledger.Opening) (*snapshotHead, error) {
 	h, d := new(snapshotHead), chain.NewDecoder(data)
 	d.Require(d.Uint8() == snapshotVersion, "unknown version of snapshot")
-	h.anchor.Headers = make([]chain.Header, d.Count(chain.MaxAnchorHeaders, chain.HeaderSize))
+	h.anchor.Headers = make([]chain.Header, d.Count(chain.MaxAnchorHeaders, chain.MinHeaderSize))
 	for i := range h.anchor.Headers {
 		h.anchor.Headers[i].Read(d)
 	}

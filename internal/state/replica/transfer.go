@@ -85,7 +85,7 @@ func (g *Gap) indexTransfers(rows []store.Change, f *chain.Frame) []store.Change
 	for i := range f.Receipts {
 		if r := &f.Receipts[i]; r.Transfer != nil && r.Outcome.Settles() {
 			key := store.Key{Table: store.Transfers, Name: string(nameOf(&r.ID))}
-			rows = append(rows, store.Change{Key: key, Value: placeOf(f.Header.Seq, uint16(i)).append(nil)})
+			rows = append(rows, store.Change{Key: key, Value: placeOf(f.Header.Seq, uint32(i)).append(nil)})
 			g.transfers = append(g.transfers, key.Name...)
 		}
 	}

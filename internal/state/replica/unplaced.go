@@ -15,13 +15,20 @@ func (s *SavedBlocks) FindHeader(seq uint64, hash chain.Hash) {
 	if seq == 0 || !s.blocks.store.IsUnplaced(store.Headers, seq) {
 		return
 	}
-	s.blocks.store.Search(store.Headers, seq, seq, be.AppendUint64(nil, seq), func(read func(offset, size int) []byte) (int, [][]byte) {
-		row := read(0, chain.HeaderSize)
-		if h, err := chain.Decode[chain.Header](row); err != nil || h.Hash != hash {
-			return 0, nil
+	s.blocks.store.Search(store.Headers, seq, seq, be.AppendUint64(nil, seq), headerAtSeq(func(h *chain.Header) bool { return h.Hash == hash }))
+}
+
+// headerAtSeq recognizes a header where its seq has been found. A version may come before that.
+func headerAtSeq(isWanted func(*chain.Header) bool) func(read func(offset, size int) []byte) (int, [][]byte) {
+	return func(read func(offset, size int) []byte) (int, [][]byte) {
+		for _, start := range []int{0, -1} {
+			var h chain.Header
+			if row := firstValue(read(start, chain.MaxHeaderSize), h.Read); row != nil && isWanted(&h) {
+				return start, [][]byte{row}
+			}
 		}
-		return 0, [][]byte{row}
-	})
+		return 0, nil
+	}
 }
 
 // FindBlockEnd is FindHeader without a hash, down to the latest header that closes a block. The caller must prove that its chain has that one.
@@ -29,13 +36,7 @@ func (s *SavedBlocks) FindBlockEnd(atMost uint64) {
 	if atMost == 0 || !s.blocks.store.IsUnplaced(store.Headers, atMost) {
 		return
 	}
-	s.blocks.store.Probe(store.Headers, atMost, be.AppendUint64(nil, atMost), func(read func(offset, size int) []byte) (int, [][]byte) {
-		row := read(0, chain.HeaderSize)
-		if h, err := chain.Decode[chain.Header](row); err != nil || s.own.network().VerifyHeader(h) != nil {
-			return 0, nil
-		}
-		return 0, [][]byte{row}
-	})
+	s.blocks.store.Probe(store.Headers, atMost, be.AppendUint64(nil, atMost), headerAtSeq(func(h *chain.Header) bool { return s.own.network().VerifyHeader(h) == nil }))
 	for h, err := s.Header(atMost); err == nil && !h.Closes && h.Seq > 1; h, err = s.Header(h.Seq - 1) {
 		s.FindHeader(h.Seq-1, h.Parent)
 	}
@@ -54,7 +55,7 @@ func (s *SavedBlocks) FindRest(seq uint64) {
 	if s.blocks.store.IsUnplaced(store.Certificates, seq) {
 		s.findCertificate(h)
 	}
-	for run := range runCount(h) {
+	for run := range rowCount(h) {
 		if s.blocks.store.IsUnplaced(store.Receipts, runKey(seq, run)) {
 			s.findReceipts(h)
 			break
@@ -74,7 +75,7 @@ func firstValue(data []byte, read func(*chain.Decoder)) []byte {
 func (s *SavedBlocks) findWhole(h *chain.Header) {
 	const largest = 256 << 20
 	s.blocks.store.Search(store.Wholes, h.Seq, h.Seq, h.Signature[:], func(read func(offset, size int) []byte) (int, [][]byte) {
-		start := len(h.Signature) - chain.HeaderSize
+		start := len(h.Signature) - len(h.Append(nil))
 		for size := 4 << 10; size <= largest; size *= 4 {
 			data := read(start, size)
 			var whole chain.Whole
@@ -143,13 +144,15 @@ func (s *SavedBlocks) findReceipts(h *chain.Header) {
 	})
 }
 
-// cutRuns returns a header's runs of receipts, if the data begins with them.
+// cutRuns returns a header's rows of receipts, if the data begins with them.
 func (s *SavedBlocks) cutRuns(h *chain.Header, data []byte) (runs [][]byte) {
 	size := 0
-	for left := int(h.Count); left > 0; left -= runLength {
-		count := min(left, runLength)
+	for row := range rowCount(h) {
 		run := firstValue(data[size:], func(d *chain.Decoder) {
-			s.own.readReceipts(d, nil, make([]chain.Receipt, count), make([]ledger.Parties, count), h.Slot)
+			for first := row * rowLength(h); first < min((row+1)*rowLength(h), int(h.Count)); first += runLength {
+				count := min(int(h.Count)-first, runLength)
+				s.own.readReceipts(d, nil, make([]chain.Receipt, count), make([]ledger.Parties, count), h.Slot)
+			}
 		})
 		if run == nil {
 			return nil

@@ -268,6 +268,8 @@ export interface Revocation {
 export type Progress = ProvenReceipt | Revocation;
 
 export interface Header extends Position {
+  /** That of the protocol, from version 5 on. */
+  version?: number;
   closes: boolean;
   slot: number;
   term: number;
@@ -280,6 +282,8 @@ export interface Header extends Position {
   receipts: Hex;
   state_block: number;
   state_root: Hex;
+  /** Commits to whatever later versions add. It is left out if it is zero. */
+  extension?: Hex;
   signature: Hex;
 }
 

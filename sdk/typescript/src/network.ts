@@ -156,7 +156,9 @@ export function headerHash(h: Header): Hex {
   const place = join(u64(h.seq), u64(h.block), u8(h.part), flag(h.closes), u64(h.slot), u64(h.term), u64(h.index));
   const links = join(u8(h.next), bytes32(h.parent), bytes32(h.ancestors), bytes32(h.contents));
   const roots = join(u32(h.count), bytes32(h.receipts), u64(h.state_block), bytes32(h.state_root));
-  return toHex(hash(Tag.header, place, links, roots));
+  if (h.version === undefined && h.extension === undefined) return toHex(hash(Tag.header, place, links, roots));
+  const extension = h.extension === undefined ? new Uint8Array(32) : bytes32(h.extension);
+  return toHex(hash(Tag.header, u8(h.version!), place, links, roots, extension));
 }
 
 export function proposalDigest(network: Network, header: Header): Uint8Array {

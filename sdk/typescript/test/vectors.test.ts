@@ -213,3 +213,22 @@ test("a genesis's id covers the day by which it must be begun", () => {
   assert.notEqual(new sdk.Network(dated).chainId, network.chainId);
   assert.throws(() => new sdk.Network({ ...dated, begin_by: 1893456001 }), sdk.MalformedError);
 });
+
+test("a header's hash covers its version and its extension, also of a later version", () => {
+  for (const { header } of vectors.version_5.headers) {
+    assert.equal(headerHash(header), header.hash);
+    assert.notEqual(headerHash({ ...header, version: 7 }), header.hash);
+    assert.notEqual(headerHash({ ...header, extension: header.hash }), header.hash);
+  }
+  const { header } = vectors.headers[0];
+  assert.notEqual(headerHash({ ...header, version: 0, extension: header.hash }), header.hash);
+});
+
+test("a reason of a later version is checked by its number, and shown as a decline", () => {
+  const { receipt, leaf } = vectors.version_5.later_reason;
+  assert.equal(toHex(receiptLeaf({ ...receipt, reason: "card_blocked_200" })), leaf);
+  assert.match(new sdk.DeclinedError(receipt).message, /was declined: the network gives reason 200/);
+  for (const reason of ["card_blocked", "card_blocked_256", "card_blocked_1"]) {
+    assert.throws(() => receiptLeaf({ ...receipt, reason }), sdk.ProofError);
+  }
+});
