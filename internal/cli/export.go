@@ -1,19 +1,17 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"math"
-	"os"
 	"path/filepath"
 
 	"kestrel/chain"
 	"kestrel/internal/protocol/chainlog"
 	"kestrel/internal/protocol/successor"
 	"kestrel/internal/state/actfile"
+	"kestrel/internal/state/bucket"
 	"kestrel/internal/state/genesis"
 	"kestrel/internal/state/replica"
 	"kestrel/internal/state/store"
@@ -29,6 +27,7 @@ type exportCommand struct {
 	Alone      bool              `required:"" xor:"others" help:"No other node is left."`
 	GivenUp    []string          `placeholder:"URL" help:"The nodes of the other sides of a fork. The export is refused if any of them shows a block that may be sealed, and that this folder lacks."`
 	FewReports bool              `help:"Export although no more than two thirds of the validators are among these nodes. Fewer liars can then hide a sealed block."`
+	NoBucket   bool              `help:"No archive has saved to a bucket, or all are lost. With --few-reports or --alone, a folder that knows of an archive needs this or --bucket."`
 	appointmentFlags
 	trustFlags
 	bucketFlags
@@ -59,10 +58,14 @@ func (c *exportCommand) Run(ctx context.Context, out io.Writer) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, disk.Close()) }()
-	if bucket, err := c.openBucket(); err != nil {
+	bucket, err := c.openBucket()
+	if err != nil {
 		return err
 	} else if bucket != nil {
 		disk.UseBucket(bucket, parent.Network.ID)
+	} else if (c.Alone || c.FewReports) && !c.NoBucket && (disk.HasSaved() || replica.AwaitedArchives(disk)) {
+		return exitError{errors.New("this folder knows of an archive, whose bucket may hold later blocks than all the nodes that are left\n" +
+			"Nothing was exported. Add that archive's --bucket settings, or --no-bucket if there is none"), exitDeclined}
 	}
 	folder, err := replica.Open(parent, disk, replica.Options{LazyRoots: true})
 	if err != nil {
@@ -76,13 +79,14 @@ func (c *exportCommand) Run(ctx context.Context, out io.Writer) (err error) {
 	if err != nil {
 		return exitError{fmt.Errorf("%w\nNothing was exported. Export from the folder that 'kestrel compare' names. To give up what only a node holds, move it from --others to --given-up", err), exitDeclined}
 	}
-	if err := c.checkSeals(ctx, parent.Network, source, others); err != nil {
-		return exitError{err, exitDeclined}
-	}
-	if err := checkBucket(ctx, disk, folder, source); errors.Is(err, successor.ErrLoss) {
-		return exitError{fmt.Errorf("%w\nNothing was exported. Start an archive with that bucket on an empty folder, and export from there", err), exitDeclined}
+	saved, err := checkBucket(ctx, bucket, parent, &folder.Locked().Header, source)
+	if errors.Is(err, successor.ErrLoss) {
+		return exitError{fmt.Errorf("%w\nNothing was exported. Start an archive with that bucket, and export from its folder", err), exitDeclined}
 	} else if err != nil {
-		return fmt.Errorf("cannot search the bucket for later blocks: %w\nNothing was exported. To give up what only it holds, leave out --bucket", err)
+		return fmt.Errorf("cannot search the bucket for later blocks: %w\nNothing was exported. To give up what only it holds, give --no-bucket in place of --bucket", err)
+	}
+	if err := c.checkSeals(ctx, parent.Network, source, others, saved); err != nil {
+		return exitError{err, exitDeclined}
 	}
 	act, err := parent.SaveSuccessor(c.Dir, func(inheritance io.Writer) (*chain.Network, error) {
 		return source.Draft(successor.Terms{End: end.Act, Appointments: appointments, Validators: c.Validators, Nonce: newNonce()}, inheritance)
@@ -104,58 +108,33 @@ func (c *exportCommand) checkOthers(ctx context.Context, network *chain.Network,
 			err = errors.New("it has not been shown the end, and may still lock more")
 		}
 		if err != nil {
-			refusals = errors.Join(refusals, fmt.Errorf("%s: %w", other.url, err))
+			refusals = errors.Join(refusals, fmt.Errorf("%s: %w", other.Name, err))
 		}
 	}
 	return others, refusals
 }
 
-// checkBucket fails if a folder that is saved there goes on from this one, as after a restore from a backup.
-func checkBucket(ctx context.Context, disk *store.Store, folder *replica.Writer, source *successor.Source) (refusal error) {
-	if !disk.HasBucket() {
-		return nil
-	}
-	if err := disk.CheckCatalogs(ctx); err != nil {
-		return err
-	}
-	dir, err := os.MkdirTemp("", "kestrel-export-")
-	if err != nil {
-		return err
-	}
-	lock := folder.Locked().Header
-	compare := func(other *store.Store) error {
-		saved, err := folder.SavedIn(other)
-		if err != nil || saved.Locked <= lock.Seq || saved.Locked == math.MaxUint64 { // The last has locked nothing.
-			return err
+// checkBucket returns the reports of the folders that are saved there. It fails if one may go on from this folder's lock, as after a restore from a backup.
+func checkBucket(ctx context.Context, from bucket.Bucket, g *genesis.Genesis, lock *chain.Header, source *successor.Source) (reports []successor.Report, _ error) {
+	folders, err := surveyBucket(ctx, from, g, &successor.Holder{Standing: successor.Standing{Lock: *lock}})
+	for _, saved := range folders {
+		if reports = append(reports, saved.Report); saved.Find(lock) != successor.Absent && source.Covers(saved.Standing) != nil {
+			return nil, fmt.Errorf("%w: %s holds partial block %d, which is locked, and this folder lacks that", successor.ErrLoss, saved.Name, saved.Lock.Seq)
 		}
-		if theirs, err := saved.Header(lock.Seq); err == nil && theirs.Hash != lock.Hash {
-			return nil // It is of another side of a fork.
-		}
-		last, err := saved.Header(saved.Locked)
-		if err == nil && source.Covers(successor.Standing{Lock: *last}) != nil {
-			return fmt.Errorf("%w: the bucket holds partial block %d, which is locked, and this folder lacks that", successor.ErrLoss, last.Seq)
-		}
-		return err
 	}
-	err = disk.VisitOthersIn(ctx, dir, false, func(other *store.Store) bool {
-		refusal = compare(other)
-		return refusal == nil
-	})
-	return cmp.Or(refusal, err)
+	return reports, err
 }
 
-// checkSeals fails unless the successor keeps all that can be sealed.
-func (c *exportCommand) checkSeals(ctx context.Context, network *chain.Network, source *successor.Source, kept []surveyed) error {
+// checkSeals fails unless the successor keeps all that can be sealed. It takes the reports of the bucket.
+func (c *exportCommand) checkSeals(ctx context.Context, network *chain.Network, source *successor.Source, kept []surveyed, reports []successor.Report) error {
 	givenUp, refusals := (&clientFlags{Node: c.GivenUp, trustFlags: c.trustFlags}).survey(ctx, network)
-	var reports []successor.Report
 	for _, node := range append(givenUp, kept...) {
-		err := source.Keeps(node.report)
-		if !node.ended {
-			err = errors.New("it has not been shown the end, and may still seal more")
+		if reports = append(reports, node.Report); !node.ended {
+			refusals = errors.Join(refusals, fmt.Errorf("%s: it has not been shown the end, and may still seal more", node.Name))
 		}
-		if reports = append(reports, node.report); err != nil {
-			refusals = errors.Join(refusals, fmt.Errorf("%s: %w", node.url, err))
-		}
+	}
+	if err := source.Keeps(reports...); err != nil {
+		refusals = errors.Join(refusals, fmt.Errorf("with this folder, %w", err))
 	}
 	if refusals != nil {
 		return fmt.Errorf("%w\nNothing was exported. 'kestrel compare' says which side must be kept", refusals)

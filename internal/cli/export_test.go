@@ -16,6 +16,7 @@ import (
 	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/node/rpc"
 	"kestrel/internal/protocol/successor"
+	"kestrel/internal/state/actfile"
 	"kestrel/internal/state/ancestry"
 	"kestrel/internal/state/genesis"
 	"kestrel/internal/state/keyfile"
@@ -86,26 +87,53 @@ func TestCompareSortsNodesIntoSides(t *testing.T) {
 		fmt.Sprintf("\n1 +%[3]s .*\n1 +%[1]s .*\n2 +%[2]s .*side 1 is that of %[3]s\n", urls[0], urls[1], urls[2]))
 }
 
-func TestCompareTakesNoSkippedHashForAFork(t *testing.T) {
-	w, network := newWallet(t), chaintest.NewNetworkIn(chain.LatestProtocol, 3, 2, 1000)
-	stale, ahead, joined, forked := network.NewNode(replica.Options{}), network.NewNode(replica.Options{}), network.NewNode(replica.Options{}), network.NewNode(replica.Options{})
+func TestCompareKeepsOnlyASideThatIsShownToHaveEveryPledgedBlock(t *testing.T) {
+	w, network, dir := newWallet(t), chaintest.NewNetworkIn(chain.LatestProtocol, 3, 2, 1000), t.TempDir()
+	check := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	stale, ahead, forked := network.NewNode(replica.Options{}), network.NewNode(replica.Options{}), network.NewNode(replica.Options{})
 	seal := stale.Attest(chain.Attestation{Stage: chain.StageSeal, Header: stale.Finalize(network.Purchase(0, 1, 1)).Header}, 3)
+	check(errors.Join(stale.Seals().Keep(seal), network.Genesis.Save(dir)))
 	ahead.Follow(stale)
 	for range 3 * ancestry.Width {
 		ahead.Finalize()
 		forked.Finalize()
 	}
-	dir := t.TempDir()
-	if err := errors.Join(stale.Seals().Keep(seal), joined.RestoreFrom(ahead), network.Genesis.Save(dir)); err != nil {
-		t.Fatal(err)
+	join := func(source *chaintest.Node, sealed bool) *chaintest.Node {
+		joined := network.NewNode(replica.Options{})
+		check(joined.RestoreFrom(source))
+		if joined.Follow(source); sealed {
+			check(joined.Seals().Keep(source.Attest(chain.Attestation{Stage: chain.StageSeal, Header: source.Final().Header}, 3)))
+		}
+		return joined
 	}
-	joined.Follow(ahead)
-	for longer, want := range map[*chaintest.Node]string{joined: "that of \\S+\nSide 2 may only be behind side 1", forked: "Side 2 must be kept"} {
-		w.expectOf([]string{"compare", "--genesis", dir, "--node", w.Serve(stale, rpc.Limits{}).URL + "," + w.Serve(longer, rpc.Limits{}).URL}, 0, want)
+	withPath, lock, sealedToo := join(ahead, false), ahead.Locked().Header, network.NewNode(replica.Options{})
+	path, _ := ahead.Ancestry().Prove(seal.Seq(), lock.Seq)
+	check(withPath.Seals().TakePath(seal, path, &lock))
+	sealedToo.Follow(forked)
+	check(sealedToo.Seals().Keep(forked.Attest(chain.Attestation{Stage: chain.StageSeal, Header: forked.Final().Header}, 3)))
+	for name, c := range map[string]struct {
+		longer *chaintest.Node
+		exit   int
+		want   string
+	}{
+		"another side":                    {forked, 0, "Side 1 is refused.*Side 2 must be kept"},
+		"another side, without the hash":  {join(forked, false), 0, "Side 1 is refused.* lacks the hash .*Side 2 must be kept"},
+		"the same side, without the hash": {join(ahead, false), 0, "Side 1 is refused.*Side 2 may only be behind side 1.*Side 2 must be kept"},
+		"a later seal for the hash":       {join(ahead, true), 0, "Side 2 is refused.*Side 1 must be kept"},
+		"the seal's path":                 {withPath, 0, "ENDED\n1 [^\n]*\n1 [^\n]*\n\nThe best folder of side 1 is that of \\S+\n$"},
+		"both are sealed":                 {sealedToo, exitDeclined, "Side 1 is refused.*Side 2 is refused[^\n]*\n$"},
+	} {
+		t.Log(name)
+		w.expectOf([]string{"compare", "--genesis", dir, "--node", w.Serve(stale, rpc.Limits{}).URL + "," + w.Serve(c.longer, rpc.Limits{}).URL}, c.exit, c.want)
 	}
 }
 
-func TestAnExportKeepsTheLaterBlocksOfItsBucket(t *testing.T) {
+func TestAnExportKeepsTheLaterAndTheSealedBlocksOfItsBucket(t *testing.T) {
 	network, saves := chaintest.NewNetworkIn(chain.LatestProtocol, 3, 2, 1000), new(buckettest.Fake)
 	newNode := func() *chaintest.Node {
 		node := network.NewNodeIn(t.TempDir(), replica.Options{})
@@ -119,16 +147,43 @@ func TestAnExportKeepsTheLaterBlocksOfItsBucket(t *testing.T) {
 	backup.Follow(archive)
 	archive.Finalize(network.Purchase(0, 1, 70))
 	level.Follow(archive)
-	if checkBucket(t.Context(), backup.Store, backup.Writer, successor.From(backup.Writer, backup.Store, 0)) == nil {
+	check := func(node *chaintest.Node) error {
+		source := successor.From(node.Writer, node.Store, 0)
+		reports, err := checkBucket(t.Context(), saves, network.Genesis, &node.Locked().Header, source)
+		return errors.Join(err, source.Keeps(reports...))
+	}
+	if check(backup) == nil {
 		t.Error("a bucket without a catalog passes")
 	}
-	if err := archive.Store.Offloader(1<<30).Save(t.Context(), 2); err != nil {
+	for _, ofForked := range []error{nil, successor.ErrSealed} {
+		if err := archive.Store.Offloader(1<<30).Save(t.Context(), 2); err != nil {
+			t.Fatal(err)
+		}
+		for node, want := range map[*chaintest.Node]error{archive: nil, backup: successor.ErrLoss, level: nil, forked: ofForked} {
+			if err := check(node); !errors.Is(err, want) {
+				t.Errorf("got %v, want %v", err, want)
+			}
+		}
+		if err := archive.Seals().Keep(archive.Attest(chain.Attestation{Stage: chain.StageSeal, Header: archive.Final().Header}, 3)); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func TestAnExportWithFewReportsCannotPassOverABucketUnasked(t *testing.T) {
+	w, dir, network := newWallet(t), t.TempDir(), chaintest.NewNetworkIn(chain.LatestProtocol, 3, 2, 1000)
+	archive, validator := network.NewNodeIn(dir+"/archive", replica.Options{}), network.NewNodeIn(dir+"/validator", replica.Options{AwaitArchives: true})
+	archive.Store.UseBucket(new(buckettest.Fake), network.Network.ID)
+	archive.Finalize()
+	validator.Follow(archive)
+	err := errors.Join(archive.Store.Offloader(1<<30).Save(t.Context(), 1), archive.Store.Close(), validator.Store.Sync(), validator.Store.Close(),
+		network.Genesis.Save(dir+"/genesis"), (&actfile.File{Network: network.Network, Act: network.EndProof().Act}).Create(dir+"/end.act"))
+	if err != nil {
 		t.Fatal(err)
 	}
-	for name, node := range map[string]*chaintest.Node{"archive": archive, "backup": backup, "level": level, "forked": forked} {
-		err := checkBucket(t.Context(), node.Store, node.Writer, successor.From(node.Writer, node.Store, 0))
-		if node == backup && !errors.Is(err, successor.ErrLoss) || node != backup && err != nil {
-			t.Errorf("%s: got %v", name, err)
-		}
+	for _, data := range []string{"archive", "validator"} {
+		export := strings.Fields(fmt.Sprintf("export %s/after-%s --genesis %[1]s/genesis --data %[1]s/%[2]s --end %[1]s/end.act --alone --validators %#[3]x", dir, data, network.Network.Validators[0][:]))
+		w.expectOf(export, exitDeclined, "^$")
+		w.expectOf(append(export, "--no-bucket"), 0, "NAME THE SUCCESSOR")
 	}
 }

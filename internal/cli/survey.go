@@ -4,13 +4,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"sync"
 
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/client"
+	"kestrel/internal/node/saves"
 	"kestrel/internal/protocol/successor"
 	"kestrel/internal/redact"
+	"kestrel/internal/state/bucket"
+	"kestrel/internal/state/genesis"
+	"kestrel/internal/state/store"
 )
 
 // call asks one node, whatever side of a fork it is on, and whether or not its chain has ended.
@@ -50,10 +55,8 @@ func (f *clientFlags) eachNode(ctx context.Context, do func(ctx context.Context,
 
 // A surveyed node has proven how far its chain goes.
 type surveyed struct {
-	url nodeURL
-	successor.Standing
-	ended  bool
-	report successor.Report
+	*successor.Holder
+	ended bool
 }
 
 // survey returns the nodes that have done so, and why the others have not.
@@ -75,7 +78,9 @@ func (f *clientFlags) survey(ctx context.Context, network *chain.Network) (answe
 		if standing.Network.Protocol.Rules().Seals { // This comes second: once a validator has the end, it seals nothing more.
 			seals, err = f.testimony(ctx, f.Node[i], 0)
 		}
-		nodes[i] = surveyed{nodeURL(f.Node[i]), standing, answer.End != nil, successor.ReportOf(standing.Network, &seals)}
+		holder := &successor.Holder{Name: fmt.Sprint(nodeURL(f.Node[i])), Standing: standing, Report: successor.ReportOf(standing.Network, &seals)}
+		holder.HashAt = func(seq uint64) (chain.Hash, bool) { return f.provenHash(ctx, f.Node[i], seq, &standing.Lock) }
+		nodes[i] = surveyed{holder, answer.End != nil}
 		return err
 	})
 	for i, failure := range failures {
@@ -86,6 +91,35 @@ func (f *clientFlags) survey(ctx context.Context, network *chain.Network) (answe
 		}
 	}
 	return answered, err
+}
+
+// provenHash asks a node what comes at a seq before its lock.
+func (f *clientFlags) provenHash(ctx context.Context, url string, seq uint64, lock *chain.Header) (_ chain.Hash, known bool) {
+	var answer api.Epochs
+	err := f.call(ctx, url, api.MethodEpochs, api.EpochsParams{After: chain.MaxEpoch, Kept: seq, KeptIn: lock.Seq}, &answer)
+	if err != nil || answer.Kept == nil || answer.Kept.Seq != seq || !answer.Kept.Of(lock) {
+		return chain.Hash{}, false
+	}
+	return answer.Kept.Hash, true
+}
+
+// surveyBucket returns the folders that are saved there, if there is a bucket. Each can tell whether it has the locks and pledges of the others, and of these holders.
+func surveyBucket(ctx context.Context, from bucket.Bucket, g *genesis.Genesis, beside ...*successor.Holder) ([]*saves.Folder, error) {
+	if from == nil {
+		return nil, nil
+	}
+	dir, err := os.MkdirTemp("", "kestrel-bucket-")
+	if err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(dir)
+	saved, err := store.OpenSaves(ctx, from, g.Network.ID, dir)
+	if err != nil {
+		return nil, err
+	} else if saved.IsEmpty() {
+		return nil, errors.New("it has no catalog of this chain")
+	}
+	return saves.Survey(ctx, g, saved, beside...)
 }
 
 var errHasSuccessor = errors.New("the chain has a successor already, and a second would hold the same money. To replace that one, end it in turn")

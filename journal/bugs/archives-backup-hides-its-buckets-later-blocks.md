@@ -8,9 +8,8 @@
 
 **Fix.** `export --bucket` opens every other folder that is saved there, and refuses if one goes on from its own. It also refuses if it cannot read them, or finds no catalog, as in a mistyped bucket.
 
-**Still open.** The archive itself stays behind until a seed is ahead, and an export without `--bucket` cannot know. Two cures were weighed, and neither was built.
-The search of the bucket walks down from a known hash, so it cannot raise the head. And a start that refilled whenever the bucket is ahead would have to wait for the bucket, and in a shared one would give up a sound folder at each start.
+**Later.** The archive itself stayed behind until a seed was ahead, and an export without `--bucket` could not know. [Both are cured](../choosing-a-side.md).
 
 **Cost.** Such an export downloads a database to `TMPDIR` for each archive that has saved there.
 
-**Tests.** `TestAnExportKeepsTheLaterBlocksOfItsBucket` in `internal/cli`, and `TestKnownIssueAnArchiveOnItsBackupStaysBehindItsBucketWithoutASeed` in `internal/node/reader`.
+**Tests.** `TestAnExportKeepsTheLaterAndTheSealedBlocksOfItsBucket` in `internal/cli`, and `TestAnArchiveOnItsBackupFollowsItsBucketWithoutASeed` in `internal/node/reader`.

@@ -11,4 +11,4 @@ The export from the read node had passed before, but [was now refused](snapshot-
 
 **Cost.** The export from the read node is still refused while it names those nodes. Nothing that is left can tell this case from a fork, so that is for the operators to say.
 
-**Test.** `TestCompareTakesNoSkippedHashForAFork` in `internal/cli`.
+**Test.** `TestCompareKeepsOnlyASideThatIsShownToHaveEveryPledgedBlock` in `internal/cli`. This fix could lose a sealed payment, and [one rule has replaced it](../choosing-a-side.md).

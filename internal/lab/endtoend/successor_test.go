@@ -46,7 +46,7 @@ func TestHalfOfTheValidatorsGoOnInASuccessor(t *testing.T) {
 	validators[3].stop()
 
 	// Only validator 0 is told of the end and of the successor. The other nodes must hear from it.
-	book.steps[variables] += fmt.Sprintf("A_THIRD_IS_GONE=1 NODES=%s OTHERS=%s KEYS=$(cat v{0,1}.example.com.pub | paste -sd,)\n", best.url, validators[1].url)
+	book.steps[variables] += fmt.Sprintf("A_THIRD_IS_GONE=1 BUCKET=--no-bucket NODES=%s OTHERS=%s KEYS=$(cat v{0,1}.example.com.pub | paste -sd,)\n", best.url, validators[1].url)
 	book.follow("Draft the end", reader)
 	book.follow("Sign an act", validators[:3]...)
 	expect(book.follow("End the chain", reader)[0], "The best folder of side 1 is that of "+best.url+"\n$")

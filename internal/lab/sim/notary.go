@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"encoding/binary"
 	"math/big"
 	"slices"
@@ -197,10 +196,7 @@ func (n *notary) allowsExport(source *successor.Source, from *node) bool {
 		}
 		reports = append(reports, successor.ReportOf(v.replica.Network(), &answer))
 	}
-	var refusal error
-	for _, r := range reports {
-		refusal = cmp.Or(refusal, source.Keeps(r))
-	}
+	refusal := source.Keeps(reports...)
 	if w.reachIf(KeptSeals, refusal != nil); refusal == nil && w.split.begun() {
 		refusal = source.CheckReports(reports)
 		if n.fewReports = refusal != nil && fewWillDo; n.fewReports {

@@ -11,8 +11,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"kestrel/chain"
 	"kestrel/internal/node/daemon"
 	"kestrel/internal/node/parallel"
+	"kestrel/internal/node/saves"
 	"kestrel/internal/state/replica"
 	"kestrel/internal/state/store"
 	"kestrel/internal/wait"
@@ -115,7 +117,8 @@ func isAbandoned(r *replica.Reader) bool {
 // restore fills an empty data folder from the bucket. If that cannot be read, the archive must not begin afresh: other nodes may have pruned what it holds.
 func restore(ctx context.Context, s *daemon.Settings, options replica.Options) error {
 	options.SideBySide = parallel.For
-	refill, err := store.Restore(ctx, s.Data, s.Genesis.Network.ID, s.Bucket, func(saved *store.Store) error {
+	choose := func(saved *store.Saves) ([]chain.Hash, error) { return saves.Unwanted(ctx, s.Genesis, saved, s.Log) }
+	refill, err := store.Restore(ctx, s.Data, s.Genesis.Network.ID, s.Bucket, choose, func(saved *store.Store) error {
 		r, err := replica.Open(s.Genesis, saved, options)
 		if err == nil && isAbandoned(r.Reader) {
 			s.Log.Warn("the bucket's latest save is of an abandoned branch; beginning with an empty folder, and taking only the common history from there")

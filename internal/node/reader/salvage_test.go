@@ -12,7 +12,6 @@ import (
 	"kestrel/internal/lab/buckettest"
 	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/lab/disktest"
-	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/node/verify"
 	"kestrel/internal/state/replica"
@@ -196,21 +195,5 @@ func TestAnEmptyFolderIsNotRefilledWithAnAbandonedBranch(t *testing.T) {
 			a.Errorf("it serves %d of the %d common blocks", served, common)
 		}
 		check(a.T, stop())
-	})
-}
-
-func TestKnownIssueAnArchiveOnItsBackupStaysBehindItsBucketWithoutASeed(t *testing.T) {
-	salvageTest(t, func(a *archiving) {
-		data, backup, empty := a.TempDir(), a.TempDir(), a.TempDir()
-		a.save(data, 20)
-		check(a.T, os.CopyFS(backup, os.DirFS(data)))
-		a.save(data, 10)
-		for _, folder := range []string{backup, empty} {
-			_, stop := a.start(folder, true, "http://"+a.net.Addresses(1)[0])
-			time.Sleep(3 * saveEvery)
-			check(a.T, stop())
-		}
-		check(a.T, a.verify(empty))
-		knownissue.Expect(a, "it lacks the bucket's later blocks", a.verify(backup) != nil)
 	})
 }

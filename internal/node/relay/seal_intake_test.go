@@ -1,13 +1,13 @@
 package relay
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"kestrel/chain"
 	"kestrel/internal/lab/chaintest"
-	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/state/ancestry"
 	"kestrel/internal/state/replica"
 )
@@ -17,7 +17,7 @@ func TestTheLastSealWaitsUntilTheNodeHasItsBlock(t *testing.T) {
 		network := chaintest.NewNetworkIn(chain.LatestProtocol, 3, 2, 0)
 		source, node, in := network.NewNode(replica.Options{}), network.NewNode(replica.Options{}), make(sealIntake)
 		seal := source.Attest(chain.Attestation{Stage: chain.StageSeal, Header: source.Finalize().Header}, 3)
-		go in.run(t.Context(), node.Reader)
+		go in.run(t.Context(), node.Reader, askerOf(source))
 		in <- seal
 		time.Sleep(time.Minute)
 		node.Follow(source)
@@ -27,11 +27,20 @@ func TestTheLastSealWaitsUntilTheNodeHasItsBlock(t *testing.T) {
 	})
 }
 
-func TestKnownIssueASnapshotThatSkipsTheLastSealLeavesAnEarlierOne(t *testing.T) {
+func askerOf(source *chaintest.Node) ancestorAsker {
+	return func(want wantAncestor, reply func(*chain.Ancestor)) bool {
+		path, _ := source.Ancestry().Prove(want.seq, want.descendant)
+		reply(path)
+		return true
+	}
+}
+
+func TestASnapshotThatSkipsTheLastSealBringsItWithItsPath(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := chaintest.NewNetworkIn(chain.LatestProtocol, 3, 2, 0)
 		source, node, in := network.NewNode(replica.Options{CheckpointEvery: 8}), network.NewNode(replica.Options{}), make(sealIntake)
-		go in.run(t.Context(), node.Reader)
+		ctx, stop := context.WithCancel(t.Context())
+		go in.run(ctx, node.Reader, askerOf(source))
 		earlier := source.Attest(chain.Attestation{Stage: chain.StageSeal, Header: source.Finalize().Header}, 3)
 		node.Follow(source)
 		in <- earlier
@@ -47,8 +56,26 @@ func TestKnownIssueASnapshotThatSkipsTheLastSealLeavesAnEarlierOne(t *testing.T)
 			t.Fatal(err)
 		}
 		node.Follow(source)
+		other := network.NewNode(replica.Options{})
+		for range last.Seq() - 1 {
+			other.Finalize()
+		}
+		in <- other.Attest(chain.Attestation{Stage: chain.StageSeal, Header: other.Finalize(network.Purchase(0, 1, 1)).Header}, 3)
+		if time.Sleep(time.Minute); node.Seals().Latest() != earlier {
+			t.Fatal("it has taken the seal of another side")
+		}
 		in <- last
 		time.Sleep(time.Minute)
-		knownissue.Expect(t, "the node keeps its earlier seal", node.Seals().Latest().Seq() == earlier.Seq())
+		stop()
+		synctest.Wait()
+		for range ancestry.Width {
+			source.Finalize()
+		}
+		node.Follow(source)
+		node.Restart()
+		lock := node.Locked().Header
+		if path, _ := node.Ancestry().Prove(last.Seq(), lock.Seq); node.Seals().Latest().Seq() != last.Seq() || path == nil || path.Hash != last.Header.Hash || !path.Of(&lock) {
+			t.Errorf("its seal is at %d, with the path %v", node.Seals().Latest().Seq(), path)
+		}
 	})
 }

@@ -73,8 +73,11 @@ func (in sealIntake) take(r *replica.Reader, news *sealNews) error {
 	return err
 }
 
-// run keeps trying a seal whose block the node lacks, as after a snapshot. While sealing is paused, no other will come.
-func (in sealIntake) run(ctx context.Context, r *replica.Reader) {
+// An ancestorAsker puts a question to the upstream, and reports whether it did. If so, it calls reply once.
+type ancestorAsker func(_ wantAncestor, reply func(*chain.Ancestor)) bool
+
+// run keeps trying the last seal, whose block the node may lack, or may skip by a snapshot. While sealing is paused, no other will come.
+func (in sealIntake) run(ctx context.Context, r *replica.Reader, ask ancestorAsker) {
 	var seal *chain.Attestation
 	var again <-chan time.Time
 	for {
@@ -85,9 +88,25 @@ func (in sealIntake) run(ctx context.Context, r *replica.Reader) {
 			return
 		}
 		awaitLock(ctx, r, seal.Seq())
-		if again = nil; errors.Is(r.Seals().Take(seal), replica.ErrUnsealable) { // The node says so if no good seal comes.
+		fetchPath(ctx, r, seal, ask)
+		err := r.Seals().Take(seal) // The node says so if no good seal comes.
+		if again = nil; err == nil || errors.Is(err, replica.ErrUnsealable) {
 			again = time.After(sealPatience)
 		}
+	}
+}
+
+// fetchPath gets what a snapshot has skipped between a seal and the lock, if it has.
+func fetchPath(ctx context.Context, r *replica.Reader, seal *chain.Attestation, ask ancestorAsker) {
+	lock, answer := *r.Tip(chain.Locked), make(chan *chain.Ancestor, 1)
+	if !r.Seals().NeedsPath(seal) || !ask(wantAncestor{seal.Seq(), lock.Seq}, func(path *chain.Ancestor) { answer <- path }) {
+		return
+	}
+	select {
+	case path := <-answer:
+		_ = r.Seals().TakePath(seal, path, &lock) // It is tried again.
+	case <-time.After(sealPatience):
+	case <-ctx.Done():
 	}
 }
 

@@ -122,7 +122,7 @@ func (u *uplink) run(ctx context.Context, f *Follower) {
 	u.link, u.end = opened.Link, newEndTeller(opened.header)
 	linked, unlink := context.WithCancel(ctx)
 	f.group.Go(func() { d.sweep(linked) })
-	f.group.Go(func() { d.seals.run(linked, f.config.Replica.Reader) })
+	f.group.Go(func() { d.seals.run(linked, f.config.Replica.Reader, f.askUpstream) })
 	d.post(ctx, connected{})
 	var witness jumboWitness
 	d.receiver = stripe.NewReceiver(u.link, maxDownward, func(data []byte) error {

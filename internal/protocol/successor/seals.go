@@ -2,7 +2,6 @@ package successor
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -10,12 +9,25 @@ import (
 	"kestrel/chain"
 )
 
+// A Pledge is a block that a supermajority has pledged or sealed.
+type Pledge struct {
+	chain.Header
+	// Waived is the latest epoch up to its own whose handover rests on a waiver, or 0.
+	Waived chain.Epoch
+}
+
+// precedes reports whether a chain with the later block must have this one. All pledged blocks lie on one chain, but not across a waiver.
+func (p Pledge) precedes(later Pledge) bool {
+	epoch := p.Term.Epoch()
+	return p.Seq < later.Seq && later.Waived <= epoch && epoch <= later.Term.Epoch()
+}
+
 // A Report is what one node, which has stopped for good, knows to have been pledged.
 type Report struct {
 	// Network has the epochs that the node knows of.
 	Network *chain.Network
 	// Pledged are the blocks for which it has proven a supermajority's pledges or seals.
-	Pledged []chain.Header
+	Pledged []Pledge
 	// Keys have signed that they helped to seal nothing later.
 	Keys []chain.PublicKey
 }
@@ -27,8 +39,8 @@ func ReportOf(network *chain.Network, seals *api.Seal) Report {
 		if a == nil || a.Stage == chain.StageHandover || network.Until(a.Epoch()).VerifySupermajority(a, a.Stage) != nil {
 			continue
 		}
-		if _, err := network.FollowHandovers(nil, seals.Handovers, a.Epoch()); err == nil {
-			report.Pledged = append(report.Pledged, a.Header)
+		if handovers, err := network.FollowHandovers(nil, seals.Handovers, a.Epoch()); err == nil {
+			report.Pledged = append(report.Pledged, Pledge{a.Header, slices.Max(append(handovers.Waived(), 0))})
 		}
 	}
 	for _, signed := range seals.Reports {
@@ -44,7 +56,7 @@ func ReportOf(network *chain.Network, seals *api.Seal) Report {
 func (r Report) Highest() (highest chain.Header) {
 	for _, h := range r.Pledged {
 		if h.Seq > highest.Seq {
-			highest = h
+			highest = h.Header
 		}
 	}
 	return highest
@@ -55,30 +67,20 @@ func (s Standing) Compare(other Standing, pledged uint64) int {
 	return cmp.Or(cmp.Compare(min(s.Lock.Seq, pledged), min(other.Lock.Seq, pledged)), s.Rank.Compare(other.Rank))
 }
 
-// ErrSealed is wrapped by the reasons why a successor could lose a sealed block.
-var ErrSealed = errors.New("the successor could lose sealed payments")
+// Keeps is the rule of [Choose] for the folder: it fails unless the successor has every block that the reports show to be pledged.
+func (s *Source) Keeps(reports ...Report) error {
+	return checkPledges(s.find, []Report{s.report()}, reports)
+}
 
-// Keeps fails unless the successor has every block that the report shows to be pledged. Liars may have completed its seal in secret.
-func (s *Source) Keeps(r Report) error {
-	for _, h := range r.Pledged {
-		if s.lacksHash(&h) {
-			return fmt.Errorf("%w: more than two thirds of the validators have pledged block %d, %s", ErrSealed, h.Block, withoutHash)
-		}
-		if h.Seq > s.Base().Seq || !s.holds(h.Seq, h.Hash) {
-			return fmt.Errorf("%w: more than two thirds of the validators have pledged block %d, %v, and this folder lacks that", ErrSealed, h.Block, h.Hash)
-		}
-	}
-	return nil
+func (s *Source) report() Report {
+	seals := s.replica.Seals()
+	return ReportOf(s.replica.Network(), &api.Seal{SealProof: chain.SealProof{Handovers: seals.Handovers.After(0)}, Testimony: seals.Testimony()})
 }
 
 // CheckReports fails unless the reports, with the folder's own, are sure to show every sealed block while fewer than a third lie.
 // That takes a supermajority of each committee that may have sealed anything beyond what they show. The folder counts for no seat: it may be a copy of one that has reported.
 func (s *Source) CheckReports(reports []Report) error {
-	own := Report{Network: s.replica.Network()}
-	if pledges := s.replica.Seals().Pledges(); pledges != nil {
-		own.Pledged = append(own.Pledged, pledges.Header)
-	}
-	reports = append(slices.Clip(reports), own)
+	reports = append(slices.Clip(reports), s.report())
 	var from chain.Epoch
 	for _, r := range reports {
 		from = max(from, r.Highest().Term.Epoch())

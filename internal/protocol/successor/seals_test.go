@@ -67,7 +67,7 @@ func TestAFolderDoesNotVouchForBlocksWhoseHashesASnapshotSkipped(t *testing.T) {
 		t.Fatal(err)
 	}
 	source := successor.From(folder.Writer, folder.Store, 0)
-	if err := source.Keeps(successor.Report{Pledged: []chain.Header{rival}}); !errors.Is(err, successor.ErrSealed) {
+	if err := source.Keeps(successor.Report{Pledged: []successor.Pledge{{Header: rival}}}); !errors.Is(err, successor.ErrSealed) {
 		t.Errorf("a pledged rival gives %v", err)
 	}
 	if err := source.Covers(successor.Standing{Lock: rival, Rank: rival.Ballot()}); !errors.Is(err, successor.ErrLoss) {
@@ -75,5 +75,23 @@ func TestAFolderDoesNotVouchForBlocksWhoseHashesASnapshotSkipped(t *testing.T) {
 	}
 	if err := source.Covers(successor.Standing{Lock: empty, Rank: empty.Ballot()}); err != nil {
 		t.Errorf("an empty node gives %v", err)
+	}
+}
+
+func TestALaterPledgeStandsInForAMissingHashButNotAcrossAWaiver(t *testing.T) {
+	at := func(seq uint64, epoch chain.Epoch) chain.Header {
+		return chain.Header{Seq: seq, Hash: chain.Hash{byte(seq)}, Term: chain.Term(epoch.FirstRound()) << 8}
+	}
+	holder := func(pledge successor.Pledge) *successor.Holder {
+		return &successor.Holder{
+			Standing: successor.Standing{Lock: pledge.Header}, Report: successor.Report{Pledged: []successor.Pledge{pledge}},
+			HashAt: func(uint64) (chain.Hash, bool) { return chain.Hash{}, false },
+		}
+	}
+	for waived, want := range map[chain.Epoch]error{0: nil, 1: nil, 2: successor.ErrUnknown} {
+		sides := successor.Choose([]*successor.Holder{holder(successor.Pledge{Header: at(10, 1)}), holder(successor.Pledge{Header: at(20, 2), Waived: waived})})
+		if len(sides) != 2 || !errors.Is(sides[0].Refusal, want) || !errors.Is(sides[1].Refusal, successor.ErrSealed) {
+			t.Errorf("with a waiver of epoch %d, the longer side gets %v", waived, sides[0].Refusal)
+		}
 	}
 }

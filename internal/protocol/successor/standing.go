@@ -50,30 +50,29 @@ var ErrLoss = errors.New("the successor would lose payments")
 
 // Covers fails unless the successor keeps all that can have been locked of another node's chain.
 func (s *Source) Covers(other Standing) error {
-	switch base := s.Base(); {
+	switch base, lock := s.Base(), s.find(&other.Lock); {
 	case other.Lock.Seq > base.Seq:
 		return fmt.Errorf("%w: that node has locked partial block %d, and this folder ends at %d", ErrLoss, other.Lock.Seq, base.Seq)
-	case s.lacksHash(&other.Lock):
-		return fmt.Errorf("%w, as far as this folder can tell: that node has locked partial block %d, %s", ErrLoss, other.Lock.Seq, withoutHash)
-	case !s.holds(other.Lock.Seq, other.Lock.Hash):
+	case lock == Unknown:
+		return fmt.Errorf("%w, as far as this folder can tell: that node has locked partial block %d, and this folder lacks the hash to compare with that", ErrLoss, other.Lock.Seq)
+	case lock == Absent:
 		return fmt.Errorf("%w: that node has locked another partial block %d than this folder, on another side of a fork", ErrLoss, other.Lock.Seq)
-	case other.Rank.Compare(s.rank) > 0 && (other.Rank.Seq > base.Seq || !s.holds(other.Rank.Seq, other.Rank.Hash)):
+	case other.Rank.Compare(s.rank) > 0 && s.find(&chain.Header{Seq: other.Rank.Seq, Hash: other.Rank.Hash}) != Held:
 		return fmt.Errorf("%w: that validator has voted up to partial block %d, which others may have called final, and this folder lacks that", ErrLoss, other.Rank.Seq)
 	}
 	return nil
 }
 
-// holds takes a seq up to the base. A partial block whose hash the folder lacks is not held: it may be on another side of a fork.
-func (s *Source) holds(seq uint64, hash chain.Hash) bool {
-	if own := s.replica.At(seq); own != nil {
-		return own.Header.Hash == hash
+// find says whether the successor has a partial block.
+func (s *Source) find(h *chain.Header) Finding {
+	switch own := s.replica.At(h.Seq); {
+	case h.Seq == 0:
+		return Held
+	case h.Seq > s.Base().Seq:
+		return Absent
+	case own != nil:
+		return findingOf(h, own.Header.Hash, true)
 	}
-	return seq == 0 || s.replica.Seals().HasLocked(&chain.Header{Seq: seq, Hash: hash})
-}
-
-const withoutHash = "and this folder lacks the hash to compare with that. Export one that has it, such as an archive's, or leave that node out if it is only far behind (with --alone, if no other is left)"
-
-// lacksHash reports whether the folder has passed a header's seq, and cannot tell whether it holds that.
-func (s *Source) lacksHash(h *chain.Header) bool {
-	return h.Seq < s.replica.Locked().Header.Seq && !s.holds(h.Seq, h.Hash) && !s.replica.Forks().Contradicts(h.Seq, h.Hash)
+	hash, known := s.replica.Forks().LockedAt(h.Seq)
+	return findingOf(h, hash, known)
 }

@@ -39,10 +39,52 @@ func (id *TileID) Read(d *chain.Decoder) {
 type Tree struct {
 	store *store.Store
 	edge  Edge
+	// skipped, unless it is nil, stands in for the tiles above one hash.
+	skipped *Path
+}
+
+// A Path leads to the header at Descendant.
+type Path struct {
+	chain.Ancestor
+	Descendant uint64
+}
+
+// Append appends the path.
+func (p *Path) Append(b []byte) []byte {
+	return p.Ancestor.Append(binary.BigEndian.AppendUint64(b, p.Descendant))
+}
+
+// Read reads what Append wrote.
+func (p *Path) Read(d *chain.Decoder) {
+	p.Descendant = d.Uint64()
+	p.Ancestor.Read(d)
+}
+
+// through returns the part of the path that lies in a tile, if it begins at this seq and the tile was full. That part is the same for every later header.
+func (p *Path) through(id TileID, seq uint64) ([]chain.Hash, bool) {
+	if p == nil || p.Seq != seq {
+		return nil, false
+	}
+	last, _ := unfinished(p.Descendant, id.Tier)
+	if id.Index >= last.Index {
+		return nil, false
+	}
+	return p.Path[height*int(id.Tier):][:height], true
+}
+
+// With returns the tree that also knows a verified path, whose tiles a snapshot has skipped. The path may be nil.
+func (t *Tree) With(skipped *Path) *Tree {
+	if skipped == nil {
+		return t
+	}
+	return &Tree{t.store, t.edge, skipped}
 }
 
 // Hash returns that of the locked partial block at a seq.
 func (t *Tree) Hash(seq uint64) (chain.Hash, bool) {
+	if t.skipped != nil && t.skipped.Seq == seq {
+		return t.skipped.Hash, true
+	}
 	tile := t.tile(TileID{Index: seq / Width})
 	if int(seq%Width) >= len(tile) {
 		return chain.Hash{}, false
@@ -67,6 +109,10 @@ func (t *Tree) Prove(seq, descendant uint64) (*chain.Ancestor, bool) {
 		}
 		subtree, id := last, TileID{Tier: tier, Index: index / Width}
 		if lastID, _ := unfinished(descendant, tier); id != lastID {
+			if part, ok := t.skipped.through(id, seq); ok {
+				ancestor.Path = append(ancestor.Path, part...)
+				continue
+			}
 			if subtree = chain.NewTree(t.tile(id)); len(subtree[0]) != Width {
 				return nil, false
 			}

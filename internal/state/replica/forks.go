@@ -256,22 +256,23 @@ func (f *Forks) forkAt(base *chain.Header, certificate *chain.Certificate) *chai
 
 // Contradicts reports whether the replica knows that it has locked another partial block at this seq.
 func (f *Forks) Contradicts(seq uint64, hash chain.Hash) bool {
-	own, ok := f.lockedAt(seq)
+	own, ok := f.LockedAt(seq)
 	return ok && own != hash
 }
 
 // holds reports whether the replica knows that it has locked the partial block of this proof.
 func (f *Forks) holds(p *chain.LockProof) bool {
-	own, ok := f.lockedAt(p.Seq)
+	own, ok := f.LockedAt(p.Seq)
 	return ok && own == p.Hash
 }
 
-func (f *Forks) lockedAt(seq uint64) (hash chain.Hash, ok bool) {
+// LockedAt returns the hash that the locked chain has at a seq, if the replica knows it.
+func (f *Forks) LockedAt(seq uint64) (hash chain.Hash, ok bool) {
 	v := f.replica.published.Load()
 	if seq > v.locked {
 		return hash, false
 	}
-	if own, ok := v.ancestry.Hash(seq); ok {
+	if own, ok := v.ancestry.With(f.replica.sealPath.Load()).Hash(seq); ok {
 		return own, true
 	}
 	own, err := f.replica.header(v, seq)

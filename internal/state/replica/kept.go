@@ -22,7 +22,7 @@ func (e *Ending) Kept() (*Kept, error) {
 	if base == nil {
 		return nil, ErrEnded
 	}
-	if own, ok := e.replica.forks.lockedAt(base.Seq); !ok || own != base.Hash {
+	if own, ok := e.replica.forks.LockedAt(base.Seq); !ok || own != base.Hash {
 		return nil, ErrLacksBase
 	}
 	return &Kept{e.replica, base}, nil

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"kestrel/chain"
+	"kestrel/internal/state/ancestry"
 	"kestrel/internal/state/ledger"
 	"kestrel/internal/state/store"
 )
@@ -24,6 +25,8 @@ type Blocks struct {
 	// ledgerMu is held to change the ledger's base, and by readers to look an entry up.
 	ledgerMu sync.RWMutex
 	ledger   *ledger.Ledger
+	// sealPath leads from a sealed block that a snapshot has skipped, or is nil.
+	sealPath atomic.Pointer[ancestry.Path]
 }
 
 // Frame returns a partial block of the shown chain, which the caller must not change.

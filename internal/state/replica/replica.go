@@ -160,7 +160,9 @@ func (r *Writer) At(seq uint64) *Executed {
 }
 
 // Ancestry returns the hashes of the locked chain.
-func (bs *Blocks) Ancestry() *ancestry.Tree { return &bs.published.Load().ancestry }
+func (bs *Blocks) Ancestry() *ancestry.Tree {
+	return bs.published.Load().ancestry.With(bs.sealPath.Load())
+}
 
 // AncestryLog is for fetching the hashes that a snapshot skipped.
 func (r *Writer) AncestryLog() *ancestry.Log { return r.ancestry }

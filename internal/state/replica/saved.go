@@ -5,7 +5,9 @@ import (
 	"errors"
 	"math"
 
+	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/state/genesis"
 	"kestrel/internal/state/store"
 )
 
@@ -31,6 +33,66 @@ func (bs *Blocks) SavedIn(s *store.Store) (*SavedBlocks, error) {
 	return &SavedBlocks{Locked: cmp.Or(stored.locked, math.MaxUint64), blocks: other, own: bs}, nil
 }
 
+// A Summary is what another folder says of its chain. Only the epochs and the successor have been verified.
+type Summary struct {
+	Network *chain.Network
+	// Lock is the latest locked partial block, or the origin.
+	Lock chain.Header
+	// Seals has its testimony and its complete handovers.
+	Seals api.Seal
+	// Successor is nil unless the folder knows of one.
+	Successor *chain.Network
+
+	blocks *SavedBlocks
+}
+
+// Summarize needs neither a checkpoint nor a replica of the chain.
+func Summarize(g *genesis.Genesis, s *store.Store) (*Summary, error) {
+	r := newReader(&folder{genesis: g, store: s})
+	blocks, err := r.SavedIn(s)
+	if err == nil {
+		err = r.Epochs.loadEpochs()
+	}
+	if err == nil {
+		err = cmp.Or(r.seals.load(r), r.ending.load(r))
+	}
+	if err != nil {
+		return nil, err
+	}
+	sum := &Summary{Network: r.Network(), Lock: g.Network.Origin().Header, blocks: blocks}
+	sum.Seals.Testimony, sum.Seals.Handovers = r.seals.Testimony(), r.seals.Handovers.After(0)
+	if end := r.ending.saved.Load(); end != nil && end.verify(sum.Network, nil) == nil {
+		sum.Successor = end.Successor
+	}
+	if blocks.Locked != math.MaxUint64 {
+		lock, err := blocks.Header(blocks.Locked)
+		if err != nil {
+			return nil, err
+		}
+		sum.Lock = *lock
+	}
+	return sum, nil
+}
+
+// HashAt returns the hash at a seq up to the lock, while the store is open.
+func (s *Summary) HashAt(seq uint64) (_ chain.Hash, known bool) {
+	header, err := s.blocks.Header(seq)
+	if err != nil || seq > s.Lock.Seq {
+		return chain.Hash{}, false
+	}
+	return header.Hash, true
+}
+
+// Abandoned reports whether the folder knows of an epoch that has begun on another side of a fork, while the store is open.
+func (s *Summary) Abandoned() bool {
+	if s.Lock.Term.Epoch() == s.Network.Epoch {
+		return false
+	}
+	_, err := s.Network.CommitteeFor(s.Lock.Term, s.Lock.Seq, s.Lock.Hash)
+	hash, known := s.HashAt(s.Network.Base.Seq)
+	return err != nil || known && hash != s.Network.Base.Hash
+}
+
 func (s *SavedBlocks) note(err error) error {
 	s.OutOfReach = s.OutOfReach || errors.Is(err, store.ErrUnavailable)
 	return err
@@ -50,19 +112,24 @@ func (s *SavedBlocks) Header(seq uint64) (*chain.Header, error) {
 
 // Frame is as in Blocks.
 func (s *SavedBlocks) Frame(seq uint64) (*chain.Frame, error) {
-	header, err := s.Header(seq)
-	if err != nil {
-		return nil, err
-	}
-	data, err := s.StoredReceipts(header)
-	if err != nil {
-		return nil, s.note(err)
-	}
-	frame, err := s.own.DecodeReceipts(header, data)
+	frame, err := s.Decoded(seq)
 	if frame.Postponed() {
 		return nil, errNoSuchAccount
 	}
 	return frame.Frame, err
+}
+
+// Decoded returns a partial block as DecodeFrame does.
+func (s *SavedBlocks) Decoded(seq uint64) (Decoded, error) {
+	header, err := s.Header(seq)
+	if err != nil {
+		return Decoded{}, err
+	}
+	data, err := s.StoredReceipts(header)
+	if err != nil {
+		return Decoded{}, s.note(err)
+	}
+	return s.own.DecodeReceipts(header, data)
 }
 
 // StoredReceipts is as in Blocks.

@@ -10,6 +10,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/state/ancestry"
 	"kestrel/internal/state/store"
 )
 
@@ -19,6 +20,7 @@ const (
 	pledgesRow
 	testimonyRow
 	equivocationsRow
+	sealPathRow
 )
 
 // sealLag is how many final blocks may wait for a seal before sealing counts as paused.
@@ -50,8 +52,10 @@ func (s *Seals) load(r *Reader) error {
 	pledges, err2 := load[chain.Attestation](r.folder, store.Seals, pledgesRow)
 	testimony, err3 := load[chain.Attestations](r.folder, store.Seals, testimonyRow)
 	equivocations, err4 := load[chain.Equivocations](r.folder, store.Seals, equivocationsRow)
+	path, err5 := load[ancestry.Path](r.folder, store.Seals, sealPathRow)
+	r.sealPath.Store(path)
 	s.state.Store(&sealState{seal, pledges, *cmp.Or(testimony, new(chain.Attestations)), *cmp.Or(equivocations, new(chain.Equivocations)), make(chan struct{})})
-	return cmp.Or(err1, err2, err3, err4, s.Handovers.load(r))
+	return cmp.Or(err1, err2, err3, err4, err5, s.Handovers.load(r))
 }
 
 // save writes the row that change returns, unless that is nil, and then publishes the changed state.
@@ -105,6 +109,34 @@ func (s *Seals) Take(seal *chain.Attestation) error {
 	return s.Keep(seal)
 }
 
+// NeedsPath reports whether a seal is no older than the latest, and a snapshot has skipped the hashes that lead from it to the lock.
+func (s *Seals) NeedsPath(seal *chain.Attestation) bool {
+	locked := s.replica.Tip(chain.Locked).Seq
+	if seal.Seq() < s.Latest().Seq() || seal.Seq() >= locked {
+		return false
+	}
+	_, proven := s.replica.Ancestry().Prove(seal.Seq(), locked)
+	return !proven
+}
+
+// TakePath verifies the path from such a seal to one of the node's locks, and keeps it. Take then accepts the seal, and the node can prove that it holds that block.
+func (s *Seals) TakePath(seal *chain.Attestation, path *chain.Ancestor, lock *chain.Header) error {
+	if path == nil || path.Seq != seal.Seq() || path.Hash != seal.Header.Hash || !s.HasLocked(lock) || !path.Of(lock) {
+		return fmt.Errorf("%w: no path leads from it to partial block %d", ErrUnsealable, lock.Seq)
+	}
+	if err := s.replica.Network().VerifySupermajority(seal, chain.StageSeal); err != nil {
+		return err
+	}
+	return s.save(sealPathRow, func(state *sealState) []byte {
+		if seal.Seq() < state.seal.Seq() {
+			return nil
+		}
+		kept := &ancestry.Path{Ancestor: *path, Descendant: lock.Seq}
+		s.replica.sealPath.Store(kept)
+		return kept.Append(nil)
+	})
+}
+
 func (s *Seals) usable(a *chain.Attestation) error {
 	if !s.HasLocked(&a.Header) {
 		return fmt.Errorf("%w: it has not locked that block %d", ErrUnsealable, a.Header.Block)
@@ -136,7 +168,7 @@ func (s *Seals) Keep(a *chain.Attestation) error {
 
 // HasLocked reports whether the replica knows that its locked chain has this partial block.
 func (s *Seals) HasLocked(h *chain.Header) bool {
-	own, ok := s.replica.forks.lockedAt(h.Seq)
+	own, ok := s.replica.forks.LockedAt(h.Seq)
 	return ok && own == h.Hash
 }
 

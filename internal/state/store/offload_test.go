@@ -56,7 +56,7 @@ func (a archive) on(dir string) *archive {
 func (a archive) restored() *archive {
 	a.t.Helper()
 	dir := a.t.TempDir()
-	if restored, err := Restore(a.t.Context(), dir, a.id, a.bucket); !restored.Restored || err != nil {
+	if restored, err := Restore(a.t.Context(), dir, a.id, a.bucket, nil); !restored.Restored || err != nil {
 		a.t.Fatalf("nothing was restored: %v", err)
 	}
 	return a.on(dir)
@@ -201,7 +201,7 @@ func TestAFailingBucketGivesNoWrongRowAndLosesNone(t *testing.T) {
 					t.Error("a row was given up")
 				}
 				dir := t.TempDir()
-				if restored, err := Restore(t.Context(), dir, a.id, a.bucket); errors.Is(err, ErrCorrupt) || holdsData(vfs.Default, dir) != restored.Restored {
+				if restored, err := Restore(t.Context(), dir, a.id, a.bucket, nil); errors.Is(err, ErrCorrupt) || holdsData(vfs.Default, dir) != restored.Restored {
 					t.Errorf("restoring gave %v, %v", restored, err)
 				}
 				a.bucket.Age(2 * tidyAfter)
@@ -309,7 +309,7 @@ func TestArchivesAndChainsShareABucketWithoutHarm(t *testing.T) {
 		other.restored().expectUpTo(50)
 		twin.expectUpTo(30)
 		outdated.expectUpTo(60)
-		if restored, err := Restore(t.Context(), t.TempDir(), chain.Hash{3}, a.bucket); restored.Restored || err != nil {
+		if restored, err := Restore(t.Context(), t.TempDir(), chain.Hash{3}, a.bucket, nil); restored.Restored || err != nil {
 			t.Errorf("a third chain got %v, %v", restored, err)
 		}
 	})

@@ -14,61 +14,101 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"kestrel/chain"
+	"kestrel/internal/state/bucket"
 )
 
 // visitingName is the folder, in a data folder, that has another catalog's database while that is read.
 const visitingName = "visiting"
 
-// CheckCatalogs fails unless the bucket has a catalog of this chain. One that has none may be the wrong bucket.
-func (s *Store) CheckCatalogs(ctx context.Context) error {
-	listed, err := s.remote.list(ctx, catalogsFolder)
-	if err == nil && len(listed) == 0 {
-		return errors.New("it has no catalog of this chain")
-	}
-	return err
-}
+// HasSaved reports whether the folder has ever been saved to a bucket.
+func (s *Store) HasSaved() bool { return s.HasRows(uploads) }
 
 // VisitOthers opens each folder that is saved in the bucket and may hold history which this one lacks, until visit returns false.
 // Unless earlier is set, it leaves out the earlier states of this folder, and of any that it has visited. Those can only have rows that were damaged since.
-// Only their databases are downloaded.
 // It belongs to one goroutine, and goes on after an error.
 func (s *Store) VisitOthers(ctx context.Context, earlier bool, visit func(*Store) (goOn bool)) error {
-	return s.VisitOthersIn(ctx, filepath.Join(filepath.Dir(s.volumes.dir), visitingName), earlier, visit)
-}
-
-// VisitOthersIn is VisitOthers for a store that may be read-only. The databases go to a folder which it removes afterwards.
-func (s *Store) VisitOthersIn(ctx context.Context, dir string, earlier bool, visit func(*Store) (goOn bool)) error {
-	defer os.RemoveAll(dir)
-	catalogs, wrong, err := s.remote.readCatalogs(ctx)
+	saves, err := s.OtherSaves(ctx, filepath.Join(filepath.Dir(s.volumes.dir), visitingName))
 	if err != nil {
 		return err
 	}
-	superseded := map[chain.Hash]bool{}
-	supersede := func(by *Store) {
-		for _, sum := range by.ownCatalogs() {
-			superseded[sum] = true
-		}
-	}
-	supersede(s)
-	failures := slices.Collect(maps.Values(wrong))
-	var present []catalogEntry
-	for _, c := range catalogs {
-		if superseded[c.name.sum] && !earlier {
+	defer saves.Close()
+	return saves.visit(ctx, earlier, func(other *Saved) bool { return visit(other.Store) })
+}
+
+// Saves are the folders that a bucket had of one chain at some moment. It opens one at a time, and downloads only its database.
+type Saves struct {
+	*objects
+	// sound and wrong are as readCatalogs returns them.
+	sound []*catalog
+	wrong map[chain.Hash]error
+	// own are the catalogs of the folder that asks.
+	own []chain.Hash
+	// dir has the database of the catalog with the present files.
+	dir     string
+	present []catalogEntry
+}
+
+// OpenSaves reads a bucket's catalogs. The databases go to a folder which Close removes.
+func OpenSaves(ctx context.Context, from bucket.Bucket, chainID chain.Hash, dir string) (*Saves, error) {
+	return newObjects(from, chainID).openSaves(ctx, dir, nil)
+}
+
+// OtherSaves is OpenSaves for the store's bucket, without the folder's own earlier states.
+func (s *Store) OtherSaves(ctx context.Context, dir string) (*Saves, error) {
+	return s.remote.openSaves(ctx, dir, s.ownCatalogs())
+}
+
+func (b *objects) openSaves(ctx context.Context, dir string, own []chain.Hash) (*Saves, error) {
+	sound, wrong, err := b.readCatalogs(ctx)
+	return &Saves{objects: b, sound: sound, wrong: wrong, own: own, dir: dir}, err
+}
+
+// Close removes what was downloaded.
+func (s *Saves) Close() { _ = os.RemoveAll(s.dir) } // The next download begins by trying again.
+
+// IsEmpty reports whether the bucket has no catalog of this chain. It may then be the wrong bucket.
+func (s *Saves) IsEmpty() bool { return len(s.sound)+len(s.wrong) == 0 }
+
+// A Saved is one of those folders, open for reading.
+type Saved struct {
+	*Store
+	// Name is that of its catalog in the bucket.
+	Name string
+	// Catalogs has the hashes of that catalog, and of the folder's earlier ones.
+	Catalogs []chain.Hash
+}
+
+// Visit opens the latest sound state of each folder, the one with the most blocks first, until visit returns false. It goes on after an error.
+func (s *Saves) Visit(ctx context.Context, visit func(*Saved) (goOn bool)) error {
+	return s.visit(ctx, false, visit)
+}
+
+func (s *Saves) visit(ctx context.Context, earlier bool, visit func(*Saved) (goOn bool)) error {
+	superseded, failures := slices.Clone(s.own), slices.Collect(maps.Values(s.wrong))
+	for _, c := range s.sound {
+		if !earlier && slices.Contains(superseded, c.name.sum) {
 			continue
 		}
-		other, err := s.remote.openSaved(ctx, c, dir, present)
-		if present = c.Files; err != nil {
-			present = nil
+		other, err := s.open(ctx, c)
+		if err != nil {
 			failures = append(failures, fmt.Errorf("%s: %w", c.name.name(), err))
 			continue
 		}
-		goOn := other.Tolerate(func(error) {}) != nil || visit(other)
-		supersede(other) // One that has failed names none.
+		goOn := other.Tolerate(func(error) {}) != nil || visit(&Saved{other, c.name.name(), append(other.ownCatalogs(), c.name.sum)})
+		superseded = append(superseded, other.ownCatalogs()...) // One that has failed names none.
 		if failures = append(failures, other.Err(), other.Close()); !goOn {
 			break
 		}
 	}
 	return errors.Join(failures...)
+}
+
+func (s *Saves) open(ctx context.Context, c *catalog) (*Store, error) {
+	opened, err := s.openSaved(ctx, c, s.dir, s.present)
+	if s.present = c.Files; err != nil {
+		s.present = nil
+	}
+	return opened, err
 }
 
 // openSaved downloads a catalog's database, and opens that read-only. The values in volumes come from the bucket.

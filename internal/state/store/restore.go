@@ -35,11 +35,15 @@ type Refill struct {
 	PassedOver []error
 }
 
-// Restore fills a data folder that holds nothing from the catalog with the most blocks, if the bucket has any of this chain. The closed volumes stay there.
+// A Chooser returns the catalogs that are of a side of a fork which must not be restored.
+type Chooser func(*Saves) (unwanted []chain.Hash, _ error)
+
+// Restore fills a data folder that holds nothing from the catalog with the most blocks that the chooser leaves, if the bucket has any of this chain.
+// The chooser may be nil. The closed volumes stay in the bucket.
 //
 // It passes over a catalog whose objects are wrong, or in which it or the caller's checks find damage. VisitOthers still finds the history of those.
 // So if no catalog is left, the folder may stay empty, provided that one's database is sound. After any other failure a later call may do better.
-func Restore(ctx context.Context, dir string, chainID chain.Hash, from bucket.Bucket, checks ...func(*Store) error) (refill Refill, err error) {
+func Restore(ctx context.Context, dir string, chainID chain.Hash, from bucket.Bucket, choose Chooser, checks ...func(*Store) error) (refill Refill, err error) {
 	if holdsData(vfs.Default, dir) {
 		return refill, nil
 	}
@@ -51,12 +55,17 @@ func Restore(ctx context.Context, dir string, chainID chain.Hash, from bucket.Bu
 		return refill, err
 	}
 	defer lock.Close()
-	source, draft := newObjects(from, chainID), filepath.Join(dir, restoringName)
+	draft := filepath.Join(dir, restoringName)
 	defer os.RemoveAll(draft)
-	catalogs, wrong, err := source.readCatalogs(ctx)
+	source, err := OpenSaves(ctx, from, chainID, draft)
+	var unwanted []chain.Hash
+	if err == nil && choose != nil {
+		unwanted, err = choose(source)
+	}
 	if err != nil {
 		return refill, err
 	}
+	wrong := source.wrong
 	defer func() { refill.PassedOver = slices.AppendSeq(refill.PassedOver, maps.Values(wrong)) }()
 	checks = append(slices.Clip(checks), func(chosen *Store) error {
 		for _, replaced := range chosen.ownCatalogs() {
@@ -65,8 +74,12 @@ func Restore(ctx context.Context, dir string, chainID chain.Hash, from bucket.Bu
 		return nil
 	})
 	searchable := false
-	for _, c := range catalogs {
-		if err = source.downloadDatabase(ctx, c, draft); err == nil {
+	for _, c := range source.sound {
+		if slices.Contains(unwanted, c.name.sum) {
+			searchable = true
+			continue
+		}
+		if err = source.downloadDatabase(ctx, c); err == nil {
 			searchable, err = true, source.downloadRest(ctx, c, draft, checks)
 		}
 		if refill.Restored = err == nil; refill.Restored {
@@ -75,7 +88,7 @@ func Restore(ctx context.Context, dir string, chainID chain.Hash, from bucket.Bu
 			break
 		}
 		failure := fmt.Errorf("%s: %s", c.name.name(), nameFullDisk(err).Error()) // No caller must take it for damage to the folder.
-		if errors.Is(err, ErrUnavailable) || !errors.Is(err, ErrCorrupt) && !isWrong(err) {
+		if !IsDamage(err) {
 			return refill, failure
 		}
 		refill.PassedOver = append(refill.PassedOver, failure)
@@ -86,6 +99,11 @@ func Restore(ctx context.Context, dir string, chainID chain.Hash, from bucket.Bu
 	return refill, cmp.Or(slices.AppendSeq(refill.PassedOver, maps.Values(wrong))...)
 }
 
+// IsDamage reports whether an error from a saved folder will last. After any other, a later try may do better.
+func IsDamage(err error) bool {
+	return !errors.Is(err, ErrUnavailable) && (errors.Is(err, ErrCorrupt) || isWrong(err))
+}
+
 // CheckRefill restores a folder in a temporary place, and fails unless the bucket's first choice of catalog serves.
 // The error wraps ErrCorrupt if the bucket has answered with damage.
 func CheckRefill(ctx context.Context, chainID chain.Hash, from bucket.Bucket, checks ...func(*Store) error) error {
@@ -94,7 +112,7 @@ func CheckRefill(ctx context.Context, chainID chain.Hash, from bucket.Bucket, ch
 		return err
 	}
 	defer os.RemoveAll(dir)
-	switch refill, err := Restore(ctx, dir, chainID, from, checks...); {
+	switch refill, err := Restore(ctx, dir, chainID, from, nil, checks...); {
 	case len(refill.PassedOver) > 0:
 		return fmt.Errorf("%w: in the bucket: %w", ErrCorrupt, refill.PassedOver[0])
 	case err != nil:
@@ -136,12 +154,12 @@ func (s *Store) CheckLocalUploads(ctx context.Context) error {
 
 func isOfDatabase(name string) bool { return path.Dir(name) == rowsName }
 
-func (b *objects) downloadDatabase(ctx context.Context, c *catalog, dir string) error {
-	s, err := b.openSaved(ctx, c, dir, nil)
-	if err != nil {
+func (s *Saves) downloadDatabase(ctx context.Context, c *catalog) error {
+	opened, err := s.open(ctx, c)
+	if s.present = nil; err != nil { // The rest of the folder is about to join it.
 		return err
 	}
-	return cmp.Or(s.Scan(false), s.Close())
+	return cmp.Or(opened.Scan(false), opened.Close())
 }
 
 func (b *objects) downloadRest(ctx context.Context, c *catalog, dir string, checks []func(*Store) error) error {
