@@ -145,6 +145,9 @@ type Grant struct {
 // IsOwner reports whether the key has every right and no limit. An account always has such a key.
 func (g *Grant) IsOwner() bool { return g.Rights == AllRights && g.Expires == 0 && !g.limitsMoney() }
 
+// Equal reports whether two grants have the same terms.
+func (g *Grant) Equal(other *Grant) bool { return string(g.append(nil)) == string(other.append(nil)) }
+
 func (g *Grant) limitsMoney() bool { return g.MaxPayment != 0 || g.Budget != 0 || len(g.Payees) > 0 }
 
 // Check refuses a grant that no account could give.

@@ -14,6 +14,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/retry"
+	"kestrel/internal/verdict"
 	"kestrel/internal/wait"
 )
 
@@ -328,12 +329,12 @@ func (c *capturer) pay(ctx context.Context, hold *chain.Hold) (Receipt, error) {
 		c.client.known.saw(chain.Final, decline.Receipt.Seq)
 		decline.Unsettled = true
 	}
-	switch {
+	switch why := verdictOn(err).Why; {
 	case declined && (decline.Receipt.Reason == chain.HoldClosed || decline.Receipt.Reason == chain.CaptureMismatch):
 		c.leastSteps = max(c.leastSteps, len(hold.Captures)+1)
-	case declined, isDenied(err):
+	case why == verdict.Declined, why == verdict.Denied:
 		c.no = err
-	case errors.Is(err, ErrExpired):
+	case why == verdict.Expired:
 		if c.expiries++; c.expiries == captureAttempts {
 			return Receipt{}, &UndecidedError{Cause: errOwnAttemptExpired}
 		}

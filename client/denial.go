@@ -13,8 +13,8 @@ import (
 
 // A DeniedError means that the key has no authority for the purchase. It wraps the reason, so errors.Is(err, chain.OverBudget) works.
 //
-// That is a node's word about the key, and no answer about the purchase: nothing was declined, and another key
-// of the account can still pay it. To try again pay the same purchase, and not a new one in its place.
+// That is the nodes' word about the key, and leaves the purchase undecided: another key of the account can still pay it, and
+// a node that lies may have passed it on. Keep the purchase, and pay that again. After its expiry that gives a proven answer.
 type DeniedError struct {
 	ID     chain.ID
 	Reason chain.Denial
@@ -24,7 +24,7 @@ func (e *DeniedError) Error() string { return fmt.Sprintf("denied: %v", e.Reason
 
 func (e *DeniedError) Unwrap() error { return e.Reason }
 
-// A denial is believed once it has lasted this long. A node can lag almost a second behind an authorization
+// A denial is reported once it has lasted this long, at one node after another. A node can lag almost a second behind an authorization
 // before it calls itself stale. And an earlier send may be executing, which takes longer to rule out.
 const (
 	denialLasts           = 2 * chain.SlotDuration
@@ -41,6 +41,8 @@ type denials struct {
 	// open counts the sends that may have reached a lane, and are not known to be dropped.
 	open int
 }
+
+func (d *denials) running() bool { return !d.first.IsZero() }
 
 // weigh takes the result of a send. It returns nil unless that is a denial, and otherwise a *DeniedError, or errDenialInDoubt after a pause.
 func (d *denials) weigh(ctx context.Context, id chain.ID, result error) error {

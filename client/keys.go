@@ -187,7 +187,7 @@ func (c *Client) changeKeys(ctx context.Context, signer Signer, account chain.Ad
 			}
 			if err != nil {
 				return Receipt{}, err
-			} else if before != nil && change.Action != chain.StopAccount && change.Action != chain.CancelRecovery && !onlyAddsOthers(before, &keys, change.Key) {
+			} else if before != nil && change.Action != chain.StopAccount && change.Action != chain.CancelRecovery && !onlyAddsOthers(before, &keys, change.Key) && !isInForce(&change, &keys) {
 				return Receipt{}, denial
 			}
 			if before, change.Version = &keys, keys.Version; change.RemovesGuardian() {
@@ -221,6 +221,25 @@ func (c *Client) onceLocked(ctx context.Context, latest *Keys) (Keys, error) {
 		if !wait.For(ctx, chain.PartialInterval/2) {
 			return Keys{}, fmt.Errorf("waiting for an earlier change of keys to be locked: %w", ctx.Err())
 		}
+	}
+}
+
+// isInForce reports whether the keys are as a change would leave them, perhaps through an earlier call. Making
+// it once more then undoes nothing, and gives a receipt where there would only be a node's word.
+func isInForce(change *chain.KeyChange, keys *Keys) bool {
+	switch change.Action {
+	case chain.AuthorizeKey:
+		key, listed := keys.Find(change.Key)
+		return listed && key.Grant.Equal(&change.Grant)
+	case chain.SetGuardian:
+		if keys.NextGuardianDue != 0 {
+			return keys.NextGuardian == change.Guardian && keys.RecoveryDue == 0
+		}
+		return keys.Guardian == change.Guardian && keys.RecoveryDue == 0 && !keys.Stopped
+	case chain.ResumeAccount:
+		return !keys.Stopped && keys.RecoveryDue == 0
+	default:
+		return change.Action == chain.RecoverAccount && keys.RecoveryKey == change.Key
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"kestrel/chain"
+	"kestrel/internal/verdict"
 	"kestrel/internal/wait"
 )
 
@@ -183,7 +184,7 @@ func (r *payoutRun) attemptRow(ctx context.Context, i int) error {
 		if decline.Receipt.Reason != chain.PayoutChanged {
 			return nil
 		}
-	case !errors.Is(err, ErrExpired) && !isDenied(err):
+	case verdictOn(err).Answer == verdict.Undecided:
 		r.note(i, RowResult{State: RowUndecided, ID: p.id})
 	}
 	return err

@@ -144,12 +144,3 @@ func (e *UndecidedError) Error() string {
 }
 
 func (e *UndecidedError) Unwrap() error { return e.Cause }
-
-// SafeToPayAfresh reports whether an error from Pay, PayRequest, Track or Await means that the
-// purchase was not paid and never will be, so that another may take its place.
-func SafeToPayAfresh(err error) bool {
-	if decline, ok := errors.AsType[*DeclinedError](err); ok {
-		return !decline.Unsettled
-	}
-	return errors.Is(err, ErrDeclined) || errors.Is(err, ErrExpired)
-}

@@ -12,6 +12,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/retry"
+	"kestrel/internal/verdict"
 	"kestrel/internal/wait"
 )
 
@@ -81,7 +82,7 @@ func (c *Client) Refund(ctx context.Context, key Signer, index *Index, refund Re
 	}
 	for err == nil {
 		var receipt Receipt
-		if receipt, err = r.attempt(ctx); !errors.Is(err, ErrExpired) && notFound(err) == nil { // Another index may have answered.
+		if receipt, err = r.attempt(ctx); verdictOn(err).Why != verdict.Expired && notFound(err) == nil { // Another index may have answered.
 			return receipt, err
 		}
 		err = r.pause(ctx)

@@ -9,7 +9,6 @@ import (
 	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/internal/lab/chaintest"
-	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/lab/rpctest"
 	"kestrel/internal/node/rpc"
@@ -71,7 +70,7 @@ func TestAnExpiredAttemptLeavesACaptureOrAChangeOfKeysUndecided(t *testing.T) {
 	})
 }
 
-func TestKnownIssueAChangeOfKeysIsOvertakenByItsOwnFirstCall(t *testing.T) {
+func TestAChangeOfKeysThatItsOwnFirstCallOvertakesSucceeds(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		f := startForgetful(t, 1000, rpc.Limits{})
 		var last error
@@ -83,7 +82,8 @@ func TestKnownIssueAChangeOfKeysIsOvertakenByItsOwnFirstCall(t *testing.T) {
 		keys, err := f.Keys(f.ctx, f.Address(0), chain.Final)
 		must(t, err)
 		_, listed := keys.Find(f.Address(2))
-		knownissue.Expect(t, "the repeat is denied, although the key is listed", listed && errors.Is(last, chain.KeysChanged))
+		must(t, last)
+		equal(t, listed, true)
 	})
 }
 

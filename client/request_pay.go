@@ -237,7 +237,7 @@ func (r *requestPayment) pay(ctx context.Context, retry uint32) (Receipt, error)
 	}
 	receipt, no := r.follow(ctx, p)
 	r.signingTook = p.signingTook
-	if !hasAttempts(r.request) || !SafeToPayAfresh(no) && !isDenied(no) {
+	if !hasAttempts(r.request) || verdictOn(no).Why == "" {
 		return receipt, no
 	}
 	openAt := r.openAt(p.refusedAt)

@@ -12,6 +12,7 @@ import (
 	"kestrel/chain"
 	"kestrel/internal/clienttrace"
 	"kestrel/internal/retry"
+	"kestrel/internal/verdict"
 )
 
 // ErrRequestExpired means that nobody paid a request and nobody can any more, so the shop may make
@@ -146,7 +147,7 @@ func (t *till) await(ctx context.Context) (Receipt, error) {
 			return Receipt{}, stop
 		}
 		switch {
-		case receipt.Outcome == chain.Paid && receipt.Level >= t.level:
+		case verdict.Decide(evidenceIn(&receipt, t.level)).Answer == verdict.Paid:
 			t.nodes.known.sawReceipt(&receipt)
 			return receipt, nil
 		case receipt.Outcome == chain.Declined && !t.tell(receipt):

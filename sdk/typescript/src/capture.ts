@@ -2,17 +2,7 @@
 
 import type { Amount, Hex, Level, ProvenReceipt, Purchase } from "./api.js";
 import { ownAttemptExpired } from "./declines.js";
-import {
-  CaptureError,
-  DeclinedError,
-  DeniedError,
-  ExpiredError,
-  HoldClosedError,
-  IndexError,
-  KestrelError,
-  MalformedError,
-  safeToPayAfresh,
-} from "./errors.js";
+import { CaptureError, DeclinedError, HoldClosedError, IndexError, KestrelError, MalformedError } from "./errors.js";
 import { type Hold, MAX_OPEN_CAPTURES, captureNamed, partsDue } from "./hold.js";
 import type { HoldAnswer, HoldStatus, IndexedPayment } from "./index-api.js";
 import type { Index } from "./index-client.js";
@@ -28,6 +18,7 @@ import { totalOf } from "./postings.js";
 import { encodeReference, isPurchaseId, lifetimeFor, randomSalt } from "./purchase.js";
 import { saleOf } from "./sale.js";
 import { type Signer, accountOf } from "./signer.js";
+import { safeToPayAfresh, verdictOn } from "./verdict.js";
 import { sleep, withTimeout } from "./wait.js";
 
 /** Takes an `amount` of a hold, or with `all: true` all that is still held. */
@@ -234,11 +225,12 @@ export class Capturer {
     try {
       return await this.client.pay(this.key, this.#terms(hold, now), this.#at(this.level));
     } catch (error) {
+      const { why } = verdictOn(error);
       if (error instanceof DeclinedError) error.unsettled = true; // Another call's attempt may be on its way.
       if (error instanceof DeclinedError && ["hold_closed", "capture_mismatch"].includes(error.reason))
         this.#leastSteps = Math.max(this.#leastSteps, hold.captures.length + 1);
-      else if (error instanceof DeclinedError || error instanceof DeniedError) this.#no = error;
-      else if (!(error instanceof ExpiredError)) throw error;
+      else if (why === "declined" || why === "denied") this.#no = error as Error;
+      else if (why !== "expired") throw error;
       else if (++this.#expiries === ATTEMPTS) throw ownAttemptExpired();
       return undefined;
     }

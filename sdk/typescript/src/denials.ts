@@ -1,7 +1,7 @@
 import type { Hex } from "./api.js";
 import { DeniedError, RpcError } from "./errors.js";
 
-// A denial is believed once it has lasted this long. A node can lag almost a second behind an authorization
+// A denial is reported once it has lasted this long, at one node after another. A node can lag almost a second behind an authorization
 // before it calls itself stale. And an earlier send may be executing, which takes longer to rule out.
 const LASTS_MS = 1000;
 const LASTS_AFTER_A_SEND_MS = 2000;
@@ -20,6 +20,10 @@ export class Denials {
   #first: number | undefined;
   /** The sends that may have reached a lane, and are not known to be dropped. */
   #open = 0;
+
+  get running(): boolean {
+    return this.#first !== undefined;
+  }
 
   dropped(): void {
     this.#open--;

@@ -196,9 +196,9 @@ export class RequestPaidError extends KestrelError {
 }
 
 /**
- * The key has no authority for the purchase. docs/keys.md lists the reasons, such as "over_budget". That is a node's
- * word about the key: nothing was declined, and another key of the account can still pay the purchase.
- * To try again pay the same purchase, and not a new one in its place.
+ * The key has no authority for the purchase. docs/keys.md lists the reasons, such as "over_budget". That is the nodes' word
+ * about the key, and leaves the purchase undecided: another key of the account can still pay it, and a node that lies
+ * may have passed it on. Keep the purchase, and pay that again. After its expiry that gives a proven answer.
  */
 export class DeniedError extends KestrelError {
   override name = "DeniedError";
@@ -370,12 +370,6 @@ export class ConflictError extends KestrelError {
       "the nodes' chain contradicts what this subscription was told is final, so final payments may have been undone by a fork",
     );
   }
-}
-
-/** Whether an error means that the purchase was not paid and never will be, so that another may take its place. */
-export function safeToPayAfresh(error: unknown): error is DeclinedError | ExpiredError | RequestPaidError {
-  if (error instanceof DeclinedError) return !error.unsettled;
-  return error instanceof ExpiredError || error instanceof RequestPaidError;
 }
 
 /** Another act used this one's version, so this one never took effect and never will. That is final, and proven. */

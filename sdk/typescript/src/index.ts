@@ -50,6 +50,7 @@ export {
 } from "./request.js";
 export { type PasskeyAssertion, type Signer, WebCryptoKey, accountOf, addressOf, onBehalfOf } from "./signer.js";
 export type { Submitted } from "./submission.js";
+export { safeToPayAfresh } from "./verdict.js";
 export { transferId } from "./transfer.js";
 export { type WebhookHeaders, verifyWebhook } from "./webhook.js";
 export { signCase, type CaseOrder, type Freezes } from "./freeze.js";

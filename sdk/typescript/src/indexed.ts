@@ -1,7 +1,7 @@
 // What refunds and captures share: both find an earlier call's payment at an index.
 
 import type { Level, ProvenReceipt, Purchase } from "./api.js";
-import { ProofError, safeToPayAfresh } from "./errors.js";
+import { ProofError } from "./errors.js";
 import type { IndexedPayment } from "./index-api.js";
 import type { Index } from "./index-client.js";
 import { rank } from "./level.js";
@@ -9,6 +9,7 @@ import type { Network } from "./network.js";
 import type { LevelOptions, Options } from "./options.js";
 import { isPruned } from "./parent.js";
 import type { Signer } from "./signer.js";
+import { safeToPayAfresh } from "./verdict.js";
 
 /** The pause before asking an index again that is behind. */
 export const INDEX_POLL_MS = 100;

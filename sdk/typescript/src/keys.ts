@@ -1,9 +1,10 @@
 // Reading and changing an account's keys, mandates and guardian.
 
 import type { Amount, AsOf, Hex, ProvenReceipt, Purchase, Records } from "./api.js";
+import { toHex } from "./bytes.js";
 import { ownAttemptExpired } from "./declines.js";
 import { DeclinedError, DeniedError, ExpiredError, MalformedError, NoSuchKeyError } from "./errors.js";
-import { ALL_RIGHTS, type Grant, checkBound } from "./grant.js";
+import { ALL_RIGHTS, type Grant, checkBound, encodeGrant } from "./grant.js";
 import {
   type AccountKey,
   type Keyring,
@@ -200,7 +201,8 @@ export class Keys {
       const account = parseAddress(target);
       let keys = change.action === "revoke_key" ? undefined : await this.#latest(signer, account, signal);
       if (keys && !protects && !removesGuardian) keys = await this.#onceLocked(signer, keys, signal);
-      if (before && keys && !protects && !onlyAddsOthers(before, keys, change.key)) throw denial;
+      if (before && keys && !protects && !onlyAddsOthers(before, keys, change.key) && !isInForce(change, keys))
+        throw denial;
       before = keys;
       const version = keys && removesGuardian ? guardiansTag(keys) : (keys?.version ?? 0);
       const now = Math.ceil((await this.#chain.time({ signal })) / 1000);
@@ -226,6 +228,25 @@ export class Keys {
       }
     }
   }
+}
+
+/**
+ * Whether the keys are as a change would leave them, perhaps through an earlier call. Making it once more then
+ * undoes nothing, and gives a receipt where there would only be a node's word.
+ */
+function isInForce({ action, key, grant, guardian }: KeyChange<Amount | bigint>, ring: AccountKeys): boolean {
+  if (action === "authorize_key") {
+    const wished = toHex(encodeGrant(grant!));
+    return ring.keys.some(
+      ({ key: listed, spent, since, ...had }) => listed === key && toHex(encodeGrant(had)) === wished,
+    );
+  }
+  if (action === "recover_account") return ring.recovery_key === key;
+  if (ring.recovery_due) return false;
+  if (action !== "set_guardian") return action === "resume_account" && !ring.stopped;
+  const named = ring.next_guardian_due ? ring.next_guardian : ring.guardian;
+  const same = named?.account === guardian?.account && named?.delay_seconds === guardian?.delay_seconds;
+  return same && (!!ring.next_guardian_due || !ring.stopped);
 }
 
 /**

@@ -4,7 +4,7 @@ import { randomBytes } from "@noble/hashes/utils.js";
 import type { Address, Amount, Genesis, Hex, Purchase, Records, Reason } from "./api.js";
 import { Tag, bytes20, fromHex, hash, join, millionths, toHex, u32 } from "./bytes.js";
 import type { Found } from "./confirmed.js";
-import { DeclinedError, DeniedError, ExpiredError, KestrelError, MalformedError, ProofError } from "./errors.js";
+import { DeclinedError, ExpiredError, KestrelError, MalformedError, ProofError } from "./errors.js";
 import { payoutKind } from "./kinds.js";
 import { formatAmount, parseAddress } from "./money.js";
 import { isForbidden, payoutLogin } from "./login.js";
@@ -25,6 +25,7 @@ import {
 import { recordKey } from "./records.js";
 import { detailsOf } from "./sale.js";
 import { type Signer, accountOf } from "./signer.js";
+import { verdictOn } from "./verdict.js";
 import { abortable, sleep, withTimeout } from "./wait.js";
 
 export interface Payout {
@@ -405,8 +406,7 @@ export class PayoutRun {
         if (reason === "payout_changed") throw failure;
         return;
       }
-      if (failure instanceof DeniedError) throw failure;
-      if (!(failure instanceof ExpiredError)) this.#note(row, { state: "undecided", id });
+      if (verdictOn(failure).answer === "undecided") this.#note(row, { state: "undecided", id });
       throw failure;
     }
     row.proven = this.payer.proves;

@@ -1,7 +1,7 @@
 // Nodes of the previous release lack kestrel_request. At those, a till reads its shop's payments over the request's whole lifetime.
 
 import type { Block, Hex, PaymentRequest, ProvenReceipt, Receipt } from "./api.js";
-import { ClosedError, ConnectionError, RequestExpiredError, RpcError, StaleError, safeToPayAfresh } from "./errors.js";
+import { ClosedError, ConnectionError, RequestExpiredError, RpcError, StaleError } from "./errors.js";
 import { Follower } from "./follower.js";
 import { parseAddress } from "./money.js";
 import type { Link } from "./nodes.js";
@@ -9,6 +9,7 @@ import type { LevelOptions } from "./options.js";
 import { LONGEST_LIFETIME_MS, SLOT_MS } from "./purchase.js";
 import { paysRequest } from "./request.js";
 import { BRIEFLY_MS, Tour } from "./tour.js";
+import { safeToPayAfresh } from "./verdict.js";
 import { sleep, within } from "./wait.js";
 
 const GLANCE_MS = 1000;

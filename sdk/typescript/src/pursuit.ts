@@ -34,6 +34,7 @@ import { askSeal, belowSeals, checkSeals, sealFailure, sealReceipt } from "./sea
 import type { Signer } from "./signer.js";
 import { Tour } from "./tour.js";
 import { isTransferId } from "./transfer.js";
+import { decide } from "./verdict.js";
 import { abortable, sleep, within } from "./wait.js";
 
 /** How long a node is asked to hold a question. A paused one is only noticed afterwards. */
@@ -165,17 +166,13 @@ export class Pursuit {
     for (;;) {
       const step = await this.#confirmedStep(level).catch((failure) => this.#setBack(failure));
       if (step?.level === "revoked") return step;
-      if (step && this.#lostTo(step)) {
-        if (step.level !== "provisional") throw new SupersededError(step);
-        if (level === "provisional") level = "locked"; // Until then a revocation could let ours through.
-      } else if (step?.outcome === "declined") {
-        if (step.level === "final") throw new DeclinedError(this.tour.nodes.declines.note(step));
-        level = "final"; // Until then a revocation could turn it into a payment.
-      } else if (step?.level === "provisional" && step.refunds !== undefined && !this.wallet) {
-        if (level === "provisional") level = "locked"; // Until then its payer could give the id other terms.
-      } else if (step && rank(step.level) >= rank(level)) {
-        return step;
-      }
+      if (!step) continue;
+      const looseId = step.refunds !== undefined && !this.wallet;
+      const verdict = decide({ wanted: level, receipt: step, rival: this.#lostTo(step), looseId });
+      if (verdict.answer === "paid") return step;
+      if (verdict.why === "rival") throw new SupersededError(step);
+      if (verdict.why) throw new DeclinedError(this.tour.nodes.declines.note(step));
+      level = verdict.await!;
     }
   }
 
@@ -272,8 +269,10 @@ export class Pursuit {
   /**
    * Whether to ask about the purchase before backing off from a send that failed. If a hedge is refused, the send
    * before it may still be on its way. And once the time is up, there may be a verdict.
+   * A denial says nothing of the sends before it.
    */
   #asksDespite(failure: unknown): boolean {
+    if (failure instanceof DeniedError) return true;
     const refused = failure instanceof RpcError || failure instanceof StaleError;
     return (this.#hedger.hedges > 0 && saysLater(failure)) || (refused && this.#lifeMs < 0);
   }
@@ -284,7 +283,8 @@ export class Pursuit {
     const touring = this.#shown !== undefined && tour.laps > 0;
     const graceMs = this.#staleGraceMs;
     const while_stale = graceMs > 0 || touring || undefined;
-    const timeout_ms = Math.ceil(Math.min(graceMs || HOLD_MS, touring ? HOLD_MS / tour.nodes.count : HOLD_MS));
+    const holdMs = this.#denials.running && !this.#executed ? 1 : HOLD_MS;
+    const timeout_ms = Math.ceil(Math.min(graceMs || holdMs, touring ? HOLD_MS / tour.nodes.count : HOLD_MS));
     const about = { id: this.id, last_slot: this.#sent?.last_slot, cursor: this.#shown?.cursor };
     const began = performance.now();
     const answer = await tour.call<Payment>(
@@ -433,7 +433,10 @@ export class Pursuit {
       throw failure;
     const node = this.tour.node;
     try {
-      if (isDenial(failure)) return void (await sleep(DENIAL_PAUSE_MS, this.tour.signal));
+      if (isDenial(failure)) {
+        this.tour.node = (node + 1) % this.tour.nodes.count; // This one may have passed the payment on.
+        return void (await sleep(DENIAL_PAUSE_MS, this.tour.signal));
+      }
       if (failure instanceof NoRoom) {
         // Room is of no use after the expiry. Only the nodes can say what became of the purchase, since an earlier call may have sent it.
         this.#tooLate = this.#lifeMs < 0;

@@ -27,6 +27,7 @@ import { type LevelOptions, type Options, checkMembers } from "./options.js";
 import { LONGEST_LIFETIME_MS, SLOT_MS, encodeReference, isPurchaseId, lastSlot, purchaseId } from "./purchase.js";
 import { type Signer, accountOf } from "./signer.js";
 import { isTransferId, transferId } from "./transfer.js";
+import { verdictOn } from "./verdict.js";
 import { sleep } from "./wait.js";
 
 /** All refunds expire at a multiple of this, in every client. */
@@ -98,7 +99,7 @@ export class Refunder {
         return await this.#attempt(original, began);
       } catch (error) {
         // Another index may have answered, which lacks the payment so far.
-        if (!(error instanceof ExpiredError || isNotFound(error))) throw error;
+        if (verdictOn(error).why !== "expired" && !isNotFound(error)) throw error;
       }
     }
   }

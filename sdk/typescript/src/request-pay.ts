@@ -25,7 +25,6 @@ import {
   RequestPaidError,
   RpcError,
   UndecidedError,
-  safeToPayAfresh,
 } from "./errors.js";
 import { checkLevel, rank } from "./level.js";
 import type { Nodes } from "./nodes.js";
@@ -48,6 +47,7 @@ import { type Attempt, isPlain, isReusable, purchaseOf, requestId } from "./requ
 import { type Signer, accountOf } from "./signer.js";
 import { type RequestQuestion, StillOpen } from "./till.js";
 import type { Timekeeper } from "./timekeeper.js";
+import { safeToPayAfresh, verdictOn } from "./verdict.js";
 import { sleep } from "./wait.js";
 
 export interface PayOptions extends LevelOptions {
@@ -218,7 +218,7 @@ export class RequestPayment {
     try {
       return await this.#follow(pursuit);
     } catch (no) {
-      if (!hasAttempts(request) || !(safeToPayAfresh(no) || no instanceof DeniedError)) throw no;
+      if (!hasAttempts(request) || !verdictOn(no).why) throw no;
       const decline = no instanceof DeclinedError ? no.receipt : undefined;
       if (decline?.reason === "already_paid") return this.#verdict(purchase);
       const paid = await this.#verdictSoFar(purchase, decline?.seq ?? pursuit.refusedAt).catch((failure) => {
@@ -250,7 +250,7 @@ export class RequestPayment {
   }
 
   /** Says what an attempt's no means for an open request. Only a brief one with a fixed amount has no attempts but those that the call has taken up. */
-  async #settle(latest: Purchase, no: Error, began: number): Promise<RequestReceipt> {
+  async #settle(latest: Purchase, no: unknown, began: number): Promise<RequestReceipt> {
     const decline = no instanceof DeclinedError ? no : undefined;
     if (decline) this.options.onDeclined?.(decline.receipt);
     if (!this.request.since) {
@@ -281,7 +281,7 @@ export class RequestPayment {
   }
 
   /** Whether a verdict's failure leaves an attempt's no standing. Before version 3 a payer has only one attempt. */
-  #confirms(failure: unknown, no: Error): boolean {
+  #confirms(failure: unknown, no: unknown): boolean {
     if (failure instanceof ExpiredError) return !(no instanceof DeniedError);
     const cause = failure instanceof UndecidedError && failure.cause;
     return cause instanceof RpcError && cause.reason === "no_method" && !isGuarded(this.client.network, this.request);

@@ -2,13 +2,13 @@
 
 import type { Hex, Level, Payment, PaymentRequest, ProvenReceipt, RecordedReceipt, RequestReceipt } from "./api.js";
 import { KestrelError, ProofError, RequestExpiredError, RpcError, StaleError } from "./errors.js";
-import { rank } from "./level.js";
 import { type Link, isLeftBehind } from "./nodes.js";
 import { LONGEST_LIFETIME_MS } from "./purchase.js";
 import { checkReceipt } from "./pursuit.js";
 import { attemptsRequest } from "./request.js";
 import { askSeal, belowSeals, checkSeals } from "./seal.js";
 import type { Tour } from "./tour.js";
+import { decide } from "./verdict.js";
 import { Moved } from "./watch.js";
 
 /** How long a node is asked to hold a question. The node's watch notices a silence long before. */
@@ -72,7 +72,7 @@ export class Till {
   }
 
   #isEnough({ level }: RequestReceipt): boolean {
-    return rank(level) >= rank(belowSeals(this.question.level));
+    return decide({ wanted: belowSeals(this.question.level), receipt: { outcome: "paid", level } }).answer === "paid";
   }
 
   #tell(declined: ProvenReceipt): void {
