@@ -12,7 +12,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"kestrel/chain"
-	"kestrel/internal/verdict"
 	"kestrel/internal/wait"
 )
 
@@ -184,7 +183,7 @@ func (r *payoutRun) attemptRow(ctx context.Context, i int) error {
 		if decline.Receipt.Reason != chain.PayoutChanged {
 			return nil
 		}
-	case verdictOn(err).Answer == verdict.Undecided:
+	case verdictOn(err).Why == "":
 		r.note(i, RowResult{State: RowUndecided, ID: p.id})
 	}
 	return err

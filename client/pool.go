@@ -38,6 +38,8 @@ type pool struct {
 	// limited says that one of the nodes keeps accounts private.
 	limited atomic.Bool
 	seals   sealCache
+	// liveLanes are the nearest lane and the two proposers, by the latest status that set the clock.
+	liveLanes atomic.Pointer[[3]chain.Validator]
 
 	mu    sync.Mutex
 	links []*link // by URL; nil until used

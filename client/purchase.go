@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"time"
@@ -32,18 +31,8 @@ type Order struct {
 type Purchase struct {
 	ChainID chain.Hash `json:"chain_id"`
 	chain.Purchase
-}
-
-// Save returns the purchase as JSON, which json.Unmarshal restores. Unlike json.Marshal, it marks one that has details, so that a
-// program which knows none refuses it. It is no MarshalJSON, since a struct that embeds a Purchase would then lose its other fields.
-func (p Purchase) Save() ([]byte, error) {
-	if p.Details.IsZero() {
-		return json.Marshal(p)
-	}
-	return json.Marshal(struct {
-		Purchase
-		Salt string `json:"salt"`
-	}{p, p.Salt.String() + chain.DetailsMark})
+	// SavedID is set only in one that was restored from [Purchase.Save].
+	SavedID chain.ID `json:"purchase_id,omitzero"`
 }
 
 // ID returns the name under which any node reports on the purchase.

@@ -19,11 +19,15 @@ type SignedPurchase struct {
 }
 
 // SignOffline signs a purchase for some lanes, such as those that [Client.Lanes] gave the gate. It needs no node.
-// [chain.Request.Attempt] makes the purchase without one.
+// Take the purchase from the gate's [Client.PurchaseFor], which knows of earlier declines.
 func SignOffline(ctx context.Context, key Signer, purchase Purchase, lanes ...chain.Validator) (SignedPurchase, error) {
 	if len(lanes) == 0 || key.Account() != purchase.Payer {
 		return SignedPurchase{}, errors.New("signing a purchase takes its payer's key, and at least one lane")
 	}
+	if err := purchase.CheckSaved(); err != nil {
+		return SignedPurchase{}, err
+	}
+	purchase.SavedID = chain.ID{} // The signatures vouch for the terms.
 	signed := SignedPurchase{Purchase: purchase}
 	for _, lane := range lanes {
 		payment, err := sign(ctx, key, purchase, lane, rand.Uint64())
@@ -35,12 +39,21 @@ func SignOffline(ctx context.Context, key Signer, purchase Purchase, lanes ...ch
 	return signed, nil
 }
 
-// Lanes returns up to three lanes for a wallet to sign for, so that one will work.
+// Lanes returns up to three lanes for a wallet to sign for: those that a current node has just seen at work. Like
+// [Client.Time] it asks one, unless it has done so in the last two seconds, but it waits at most [Config.Patience].
 func (c *Client) Lanes() (lanes []chain.Validator) {
-	first := c.known.laneFrom(0, rand.IntN(256))
-	for i := range 3 {
-		if lane := c.known.laneFrom(first, i); !slices.Contains(lanes, lane) {
-			lanes = append(lanes, lane)
+	ctx, cancel := context.WithTimeout(context.Background(), c.nodes.config.Patience)
+	defer cancel()
+	_ = c.time.refresh(ctx) // The last answer is better than none.
+	var live [3]chain.Validator
+	if latest := c.nodes.liveLanes.Load(); latest != nil {
+		live = *latest
+	}
+	for steps := range len(live) { // If some are the same, their neighbours fill up.
+		for _, near := range live {
+			if lane := c.known.laneFrom(near, steps); len(lanes) < len(live) && !slices.Contains(lanes, lane) {
+				lanes = append(lanes, lane)
+			}
 		}
 	}
 	return lanes

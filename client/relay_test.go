@@ -2,7 +2,9 @@ package client_test
 
 import (
 	"errors"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"kestrel/api"
 	"kestrel/chain"
@@ -34,5 +36,46 @@ func TestAGateRelaysAnOfflinePaymentPastADeadLane(t *testing.T) {
 		signed.Purchase.Amount++
 		_, err = f.Relay(f.ctx, signed, chain.Locked)
 		equal(t, errors.Is(err, chain.ErrMalformed), true)
+	})
+}
+
+func TestAPhoneThatTopsUpAndTapsAgainPays(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := startForgetful(t, 1000, rpc.Limits{})
+		phone, request := chain.NewKey([32]byte{7, 7}), f.sell(client.Sale{Amount: 10})
+		tap := func() error {
+			purchase, err := f.PurchaseFor(f.ctx, request, phone.Account())
+			must(t, err)
+			signed, err := client.SignOffline(f.ctx, phone, purchase, f.Client.Lanes()...)
+			must(t, err)
+			return errorOf(f.Relay(f.ctx, signed, chain.Locked))
+		}
+		equal(t, errors.Is(tap(), client.ErrDeclined), true)
+		topUp, err := f.Prepare(client.Order{Payer: f.Address(0), Payee: phone.Account(), Amount: 100})
+		must(t, err)
+		must(t, errorOf(f.pay(topUp, chain.Locked)))
+		must(t, tap())
+		must(t, tap())
+		equal(t, f.has(cafe), 10)
+	})
+}
+
+func TestAGateOffersTheLanesThatItsNodeSeesAtWork(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := startForgetful(t, 1000, rpc.Limits{})
+		var live atomic.Int32
+		url := f.alteringAt(f.URLs()[0], api.MethodStatus, func(result any) any {
+			status := result.(map[string]any)
+			status["lane"], status["proposer"], status["next_proposer"] = live.Load(), 0, 0
+			return status
+		})
+		gate, err := client.Connect(f.ctx, client.Config{DialContext: f.DialContext, URLs: []string{url}})
+		must(t, err)
+		defer gate.Close()
+		for lane := 1; lane < 20; lane++ {
+			live.Store(int32(1 + lane%2))
+			time.Sleep(3 * time.Second)
+			equal(t, [2]chain.Validator(gate.Lanes()), [2]chain.Validator{chain.Validator(live.Load()), 0})
+		}
 	})
 }

@@ -30,6 +30,10 @@ func (c *Client) Track(ctx context.Context, key Signer, purchase Purchase) iter.
 // TrackTo is [Client.Track], but ends after a receipt at the level or higher, as [Client.Pay] does.
 func (c *Client) TrackTo(ctx context.Context, key Signer, purchase Purchase, level chain.Level) iter.Seq2[Progress, error] {
 	return func(yield func(Progress, error) bool) {
+		if err := purchase.CheckSaved(); err != nil {
+			yield(Progress{}, &UndecidedError{ID: purchase.SavedID, Cause: err})
+			return
+		}
 		if parent := c.parents.of(purchase.ChainID); parent != nil {
 			receipt, err := c.nodes.raise(ctx, purchase.ID(), level)(parent.receiptOf(ctx, purchase))
 			yield(Progress{Receipt: receipt}, err)

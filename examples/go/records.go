@@ -12,6 +12,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/client"
 )
 
 // A book is what the shop remembers. A real one is a database, and each save is a transaction.
@@ -19,13 +20,13 @@ type book struct {
 	folder string
 	Cursor api.Cursor `json:"cursor"`
 	// Open holds the request of each order that has not been served, by the order's name.
-	Open map[string]chain.Request `json:"open"`
+	Open map[string]client.SavedRequest `json:"open"`
 	// Unlocked holds the payments to the shop that could still be revoked.
 	Unlocked []api.Receipt `json:"unlocked,omitempty"`
 }
 
 func openBook(folder string) (*book, error) {
-	b := &book{folder: folder, Open: map[string]chain.Request{}}
+	b := &book{folder: folder, Open: map[string]client.SavedRequest{}}
 	text, err := os.ReadFile(filepath.Join(folder, "book.json"))
 	if errors.Is(err, fs.ErrNotExist) {
 		return b, os.MkdirAll(folder, 0o700)

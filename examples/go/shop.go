@@ -108,7 +108,7 @@ func (s *shop) runTill(ctx context.Context) {
 // keeps its request, unless that is known to have expired unpaid.
 func (s *shop) ringUp(ctx context.Context, order string) string {
 	s.mu.Lock()
-	request, known := s.book.Open[order]
+	saved, known := s.book.Open[order]
 	served, online := s.counter.served[order], s.online
 	s.mu.Unlock()
 	switch {
@@ -117,7 +117,7 @@ func (s *shop) ringUp(ctx context.Context, order string) string {
 	case !online:
 		return "the till is offline; do not pay again"
 	case known:
-		if answer, expired := s.review(ctx, request); !expired {
+		if answer, expired := s.review(ctx, saved.Request); !expired {
 			return answer
 		}
 	}
@@ -129,7 +129,7 @@ func (s *shop) ringUp(ctx context.Context, order string) string {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.book.Open[order] = request
+	s.book.Open[order] = client.SavedRequest{Request: request}
 	if err := s.book.save(); err != nil { // before anybody can pay it
 		log.Panic(err)
 	}

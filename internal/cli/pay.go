@@ -255,7 +255,7 @@ func (p *payCommand) useOfCode(like client.Purchase) (client.Purchase, error) {
 func (p *payCommand) asksForAnother(saved client.Purchase) bool {
 	if p.Request.given {
 		use, err := p.useOfCode(saved)
-		return err != nil || use != saved
+		return err != nil || use.ID() != saved.ID()
 	}
 	return p.To != nil && saved.Payee != chain.Address(*p.To) || p.Amount != nil && saved.Total() != chain.Amount(*p.Amount) ||
 		p.Reference != "" && saved.Reference != p.Reference || p.contradict(&saved.Purchase, p.To != nil && p.Amount != nil)
@@ -273,6 +273,9 @@ func (p *payCommand) loadPurchase(c *client.Client, payer chain.Address) (client
 	}
 	if err != nil {
 		return saved, fmt.Errorf("reading the purchase in %s: %w", p.Purchase, err)
+	}
+	if err := saved.CheckSaved(); err != nil {
+		return saved, fmt.Errorf("%s: %w\nThe money may have moved: do not pay afresh until 'kestrel receipt' with this id has said no", p.Purchase, err)
 	}
 	ofParent := slices.ContainsFunc(c.Parents(), func(parent *client.Parent) bool { return parent.ChainID == saved.ChainID })
 	if saved.ChainID != c.Network().ID && !ofParent || saved.Payer != payer || p.asksForAnother(saved) {

@@ -182,13 +182,17 @@ export interface Posting {
 /** An order with its identity fixed. However often it is paid, the money moves at most once. It holds no secret. */
 export interface Purchase extends Terms {
   chain_id: Hex;
+  /** `JSON.stringify` adds the id, and no call takes terms that do not give it. */
+  purchase_id?: Hex;
 }
 
 /**
  * A shop's request to be paid for one order. One from `newRequest` can be paid once, whoever pays.
  * See `formatRequest` and `parseRequest`.
  */
-export interface PaymentRequest extends Omit<Purchase, "payer" | "refunds" | "details"> {
+export interface PaymentRequest extends Omit<Purchase, "payer" | "refunds" | "details" | "purchase_id"> {
+  /** `JSON.stringify` adds the id, and no call takes terms that do not give it. */
+  request_id?: Hex;
   /** When it was made, in seconds since 1970, if it outlasts a purchase. */
   since?: number;
   /** The payer may add to the amount, which may then be zero. What is added goes to the payee. */

@@ -69,13 +69,14 @@ import {
   PURCHASE_LIFETIME_MS,
   checkPayee,
   checkPayer,
+  checkSaved,
   encodeTerms,
   purchaseId,
   savable,
 } from "./purchase.js";
 import { MAX_RECORD_KEYS, checkRecord, unprovenRecords } from "./records.js";
 import { Pursuit, seqPast } from "./pursuit.js";
-import type { SignedPurchase } from "./relay.js";
+import { type SignedPurchase, checkSigned, lanesNear } from "./relay.js";
 import { type Refund, Refunder } from "./refund.js";
 import { REQUEST_LIFETIME_MS, type Sale, isGuarded, newRequest, plainTerms } from "./request-new.js";
 import {
@@ -344,6 +345,7 @@ export class Client {
    * If the signer fails after a send, it stops sending and waits for what becomes of that one.
    */
   async pay(key: Signer, purchase: Purchase, options: LevelOptions = {}): Promise<ProvenReceipt> {
+    checkSaved(purchase);
     if (!this.#parentOf(purchase)) this.#refuseRefund(purchase);
     return this.#pay(key, purchase, options);
   }
@@ -365,6 +367,7 @@ export class Client {
   async *track(key: Signer, purchase: Purchase, options: LevelOptions = {}): AsyncGenerator<Progress, void> {
     const { level = "final", signal } = checkMembers(options, LEVEL_OPTIONS);
     checkLevel(level);
+    checkSaved(purchase);
     const parent = this.#parentOf(purchase);
     if (parent) return void (yield this.#raise(parent.receiptOf(purchase, { signal }), level, signal));
     this.#refuseRefund(purchase);
@@ -406,10 +409,12 @@ export class Client {
     return receipt;
   }
 
-  /** Returns up to three lanes for a wallet to sign for, so that one will work. */
+  /**
+   * Returns up to three lanes for a wallet to sign for: those that a current node has last seen at work.
+   * An idle client asks every ten seconds, so await `time` first.
+   */
   lanes(): number[] {
-    const first = this.network.laneFrom(0, Math.floor(256 * Math.random()));
-    return [...new Set([0, 1, 2].map((steps) => this.network.laneFrom(first, steps)))];
+    return lanesNear(this.network, this.#nodes.liveLanes);
   }
 
   /**
@@ -418,9 +423,7 @@ export class Client {
    */
   async relay(signed: SignedPurchase, options: LevelOptions = {}): Promise<ProvenReceipt> {
     const { level = "final", signal } = checkMembers(options, LEVEL_OPTIONS);
-    const { purchase, payments } = checkMembers(signed, { purchase: 1, payments: 1 });
-    if (!Array.isArray(payments) || payments.length === 0)
-      throw new MalformedError("the purchase is signed for no lane");
+    const { purchase, payments } = checkSigned(signed);
     const parent = this.#parentOf(purchase);
     if (parent) return this.#raise(parent.receiptOf(purchase, { signal }), level, signal);
     this.#refuseRefund(purchase);

@@ -23,6 +23,18 @@ export class MalformedError extends KestrelError {
   override name = "MalformedError";
 }
 
+/**
+ * A saved purchase or request no longer has the terms that it was saved with, as after a change of its encoding.
+ * Nothing was sent for it, but the original may have been paid: restore that, or wait for a purchase's `id`.
+ */
+export class AlteredError extends KestrelError {
+  override name = "AlteredError";
+
+  constructor(readonly id: Hex) {
+    super(`the terms of ${id} have changed since it was saved`);
+  }
+}
+
 /** A signer threw the `cause`, or gave a signature that does not verify. This call sent nothing. */
 export class SignerError extends KestrelError {
   override name = "SignerError";

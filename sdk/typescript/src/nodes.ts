@@ -85,6 +85,8 @@ export class Nodes {
   ofParent = false;
   /** Every status from a current node sets it. */
   readonly clock = new ChainClock();
+  /** The nearest lane and the two proposers, by the latest status that set the clock. */
+  liveLanes = [0];
   readonly sales = new OpenSales();
   readonly watches: readonly Watch[];
 
@@ -411,7 +413,8 @@ export class Nodes {
    * Sets the clock by a status, or returns false. A stale node's time is old, and a chain has none before its first block.
    * A time that is too late would stretch all that the client signs, so the node must prove one that is later than expected.
    */
-  async #takeTime({ connection, network }: Link, { slot, as_of }: Status, asked: Instant): Promise<boolean> {
+  async #takeTime({ connection, network }: Link, status: Status, asked: Instant): Promise<boolean> {
+    const { slot, as_of } = status;
     if (as_of.stale || !Number.isSafeInteger(slot) || slot <= 0) return false;
     const told = (slot + 0.5) * SLOT_MS;
     if (!this.clock.expects(told)) {
@@ -425,6 +428,7 @@ export class Nodes {
       this.clock.prove(reached);
     }
     this.clock.set(told, asked);
+    this.liveLanes = [status.lane, status.proposer, status.next_proposer];
     return true;
   }
 

@@ -9,7 +9,7 @@ import { Key } from "./key.js";
 import { type Signer, type PasskeyAssertion, addressOf, exportPublicKey } from "./signer.js";
 import { type SharedAnswer, share } from "./wait.js";
 
-const [SCHEME_P256, SCHEME_WEBAUTHN] = [6, 7];
+export const [SCHEME_P256, SCHEME_WEBAUTHN] = [6, 7];
 const [FLAGS_AT, PRESENT_AND_VERIFIED] = [32, 0b101];
 const [MAX_AUTHENTICATOR_DATA, MAX_CLIENT_DATA_TAIL] = [192, 512];
 /** No purchase lives longer, and no login's terms are used for longer. */

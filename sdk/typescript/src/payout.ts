@@ -406,7 +406,7 @@ export class PayoutRun {
         if (reason === "payout_changed") throw failure;
         return;
       }
-      if (verdictOn(failure).answer === "undecided") this.#note(row, { state: "undecided", id });
+      if (!verdictOn(failure).why) this.#note(row, { state: "undecided", id });
       throw failure;
     }
     row.proven = this.payer.proves;

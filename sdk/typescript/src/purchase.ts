@@ -19,7 +19,7 @@ import {
   u8,
   varint,
 } from "./bytes.js";
-import { MalformedError, SignerError } from "./errors.js";
+import { AlteredError, MalformedError, SignerError } from "./errors.js";
 import { EthereumSigner, KIND_ETHEREUM } from "./ethereum-signer.js";
 import { Key } from "./key.js";
 import { kindOfTerms } from "./kinds.js";
@@ -32,9 +32,9 @@ export const LONGEST_LIFETIME_MS = 60_000;
 export const PURCHASE_LIFETIME_MS = 10_000;
 /** It leaves a user time to answer a passkey's prompt. */
 const PROMPT_LIFETIME_MS = 50_000;
-const KIND_ED25519 = 1;
+export const KIND_ED25519 = 1;
 /** Is added to the kind of key when it signs for another account than its own, whose address then follows. */
-const FOR_ACCOUNT = 0x80;
+export const FOR_ACCOUNT = 0x80;
 /** Ends every purchase's id, so that no node takes a transaction's hash for one. */
 const ID_SUFFIX = utf8ToBytes("pay");
 
@@ -95,13 +95,19 @@ function encodeDetails(details: Terms["details"]): Uint8Array {
  */
 const DETAILS_MARK = "/v2";
 
-/** Returns the purchase, which `JSON.stringify` then writes with that mark if it needs one. */
+/** Returns the purchase, which `JSON.stringify` then writes with its id, and with that mark if it needs one. */
 export function savable(purchase: Purchase): Purchase {
-  return purchase.details ? Object.defineProperty(purchase, "toJSON", { value: marked }) : purchase;
+  return Object.defineProperty(purchase, "toJSON", { value: saved });
 }
 
-function marked(this: Purchase): Purchase {
-  return { ...this, salt: `${this.salt}${DETAILS_MARK}` };
+function saved(this: Purchase): Purchase {
+  return { ...this, ...(this.details && { salt: `${this.salt}${DETAILS_MARK}` }), purchase_id: purchaseId(this) };
+}
+
+/** Refuses a purchase whose terms do not give the id that was saved with them. */
+export function checkSaved(purchase: Purchase): void {
+  const { purchase_id } = purchase;
+  if (purchase_id && purchase_id !== purchaseId(purchase)) throw new AlteredError(purchase_id);
 }
 
 const saltBytes = (salt: Hex) => bytes8(`${salt}`.endsWith(DETAILS_MARK) ? salt.slice(0, -DETAILS_MARK.length) : salt);
@@ -167,10 +173,14 @@ function openBody(kind: number, payer: Hex, key: Hex): Uint8Array {
   return key === payer ? u8(kind) : join(u8(kind + FOR_ACCOUNT), bytes20(payer));
 }
 
+export const paymentDigest = (purchase: Purchase, lane: number, nonce: Uint8Array): Uint8Array =>
+  hash(Tag.payment, bytes32(purchaseId(purchase)), u8(lane), nonce, termsBeyondId(purchase));
+
 /** Returns what the payer signs, and a function that makes the payment from that signature. */
 function unsigned(purchase: Purchase, signer: Signer, lane: number, nonce: bigint) {
+  checkSaved(purchase);
   checkPayer(purchase, signer);
-  const digest = hash(Tag.payment, bytes32(purchaseId(purchase)), u8(lane), u64(nonce), termsBeyondId(purchase));
+  const digest = paymentDigest(purchase, lane, u64(nonce));
   const send = join(u64(nonce), encodeTerms(purchase));
   const finish = (signature: Uint8Array, kind = KIND_ED25519, keys = bytes32(signer.publicKey)) =>
     toHex(

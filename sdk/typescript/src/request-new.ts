@@ -8,7 +8,7 @@ import type { Network } from "./network.js";
 import { checkSwitches } from "./options.js";
 import { type PartOrder, parseParts } from "./parts.js";
 import { LONGEST_LIFETIME_MS, REQUEST_MARK, marksRequest, randomSalt } from "./purchase.js";
-import { LONGEST_REQUEST_DAYS, NEVER, badLifetime, checkRequest, isPlain, termsOf } from "./request.js";
+import { LONGEST_REQUEST_DAYS, NEVER, badLifetime, checkRequest, isPlain, savableRequest, termsOf } from "./request.js";
 import { checkHoldMs } from "./sale.js";
 
 /** What a shop wants to be paid for one order. */
@@ -76,5 +76,5 @@ export function newRequest(network: Network, sale: Sale, now: number): PaymentRe
         "in which a request has a fixed amount, one payee and a lifetime under a minute",
     );
   }
-  return request;
+  return savableRequest(request);
 }

@@ -2,7 +2,7 @@
 
 import type { Amount, Execution, Hex, PaymentRequest, Purchase } from "./api.js";
 import { Tag, bytes20, bytes32, bytes8, flag, fromHex, hash, join, millionths, toHex, u32, u8 } from "./bytes.js";
-import { MalformedError } from "./errors.js";
+import { AlteredError, MalformedError } from "./errors.js";
 import { Fields, encodeParts, parseParts, sumOf } from "./parts.js";
 import { checkPayee, encodeTerms, isReserved, marksRequest, purchaseId, savable } from "./purchase.js";
 import { checkHoldMs, saleOf, withSale } from "./sale.js";
@@ -66,7 +66,22 @@ function typedTerms(stored: PaymentRequest): PaymentRequest {
   bytes32(request.chain_id);
   encodeTerms(request);
   parseParts(request.parts);
+  checkSavedRequest(stored);
   return request;
+}
+
+/** Refuses a request whose terms do not give the id that was saved with them. */
+function checkSavedRequest(stored: PaymentRequest): void {
+  if (stored.request_id && stored.request_id !== requestId(stored)) throw new AlteredError(stored.request_id);
+}
+
+/** Returns the request, which `JSON.stringify` then writes with its id. */
+export function savableRequest(request: PaymentRequest): PaymentRequest {
+  return Object.defineProperty(request, "toJSON", { value: saved });
+}
+
+function saved(this: PaymentRequest): PaymentRequest {
+  return { ...this, request_id: requestId(this) };
 }
 
 export const badLifetime = () =>
@@ -109,7 +124,7 @@ export function parseRequest(uri: string): PaymentRequest {
       parts: [...parts!.matchAll(/(\w+):(\d+)/g)].map((part) => ({ payee: part[1] as Hex, amount: part[2] as Amount })),
       hold_seconds: Number(hold),
     });
-    if (formatRequest(request) === uri) return request;
+    if (formatRequest(request) === uri) return savableRequest(request);
   } catch (cause) {
     throw new MalformedError(problem, { cause });
   }
@@ -141,6 +156,7 @@ export interface Attempt {
 export function purchaseOf(request: PaymentRequest, payer: Hex, attempt: Attempt = {}): Purchase {
   const { chain_id, payee, reference, since = 0, open = false, hold_seconds } = request;
   const { extra = 0n, retry = 0, fence } = attempt;
+  checkSavedRequest(request);
   if (extra !== 0n && !open) throw new MalformedError("the request fixes the amount, and takes no tip");
   const reusable = isReusable(request);
   // With the link's own expiry, it would be charged only in the link's last minute.
@@ -156,7 +172,7 @@ export function purchaseOf(request: PaymentRequest, payer: Hex, attempt: Attempt
     expiry,
     salt,
   };
-  if (isPlain(request) && !retry && !fence) return plain;
+  if (isPlain(request) && !retry && !fence) return savable(plain);
   const terms = join(flag(open), millionths(`${extra}`), u32(retry), u32(since), u32(since && request.expiry));
   const purchase = withSale(plain, {
     parts: parseParts(request.parts),
