@@ -41,6 +41,8 @@ func TestAProgramThatKnowsNoDetailsCannotReadASavedSplit(t *testing.T) {
 		for _, text := range [][]byte{saved, earlier} {
 			var restored client.Purchase
 			must(t, json.Unmarshal(text, &restored))
+			must(t, restored.CheckSaved())
+			restored.SavedID = chain.ID{}
 			equal(t, restored, purchase)
 		}
 	}

@@ -13,7 +13,9 @@ import (
 	"kestrel/internal/node/rpc"
 )
 
-func isASCII(text []byte) bool { return !slices.ContainsFunc(text, func(b byte) bool { return b > 127 }) }
+func isASCII(text []byte) bool {
+	return !slices.ContainsFunc(text, func(b byte) bool { return b > 127 })
+}
 
 func decomposed(text []byte) []byte {
 	return bytes.Replace(text, []byte(`\u00e9`), []byte(`e\u0301`), 1)

@@ -248,9 +248,11 @@ export class Pursuit {
     if (turnToAsk) await this.#hedger.excuse(turnToAsk);
     // While a hedge is possible it asks for the lowest level, since any receipt rules that out.
     const denial = refusal instanceof DeniedError ? refusal : undefined;
-    const answer = await (this.#sent && this.#hedger.active
-      ? this.#hedger.wait("receipt", this.#ask(link, "provisional"))
-      : this.#ask(link, level)).catch((failure) => Promise.reject(denial ?? failure));
+    const answer = await (
+      this.#sent && this.#hedger.active
+        ? this.#hedger.wait("receipt", this.#ask(link, "provisional"))
+        : this.#ask(link, level)
+    ).catch((failure) => Promise.reject(denial ?? failure));
     if (denial && !answer.receipt) throw denial;
     if (answer.id !== this.id) throw new KestrelError("the node answered about another purchase");
     if (this.#shown && revokes(answer, this.#shown)) {
