@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"syscall"
 
+	"kestrel/internal/dial"
 	"kestrel/internal/transport/datagram"
 )
 
@@ -96,7 +97,7 @@ func (OS) Dialer(allow func(address string) error) DialFunc {
 		}
 		return allow(address)
 	}}
-	return dialer.DialContext
+	return dial.With(dialer)
 }
 
 // Nameless is the part of a Net that treats all nodes alike.

@@ -33,7 +33,7 @@ func (p *primary) openPool(config pgx.ConnConfig) *sql.DB {
 		}
 		return survives(conn, refusal)
 	}
-	return stdlib.OpenDB(config, stdlib.OptionResetSession(p.checkBeforeReuse))
+	return sql.OpenDB(connector{config, []stdlib.OptionOpenDB{stdlib.OptionResetSession(p.checkBeforeReuse)}})
 }
 
 func (p *primary) checkBeforeReuse(_ context.Context, conn *pgx.Conn) error {

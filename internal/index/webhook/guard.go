@@ -13,6 +13,8 @@ import (
 	"syscall"
 	"time"
 	"unicode"
+
+	"kestrel/internal/dial"
 )
 
 // A Guard keeps webhooks away from private addresses. Otherwise whoever can name an
@@ -62,9 +64,9 @@ func (g Guard) CheckURL(ctx context.Context, text string) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
-	addresses, _ := net.DefaultResolver.LookupNetIP(ctx, "ip", parsed.Hostname()) // The name may not exist yet.
+	addresses, _ := dial.Lookup(ctx, parsed.Hostname()) // The name may not exist yet.
 	for _, address := range addresses {
-		if err = g.check(address); err == nil {
+		if err = g.allow(net.JoinHostPort(address, "0")); err == nil {
 			return nil
 		}
 	}
@@ -99,5 +101,5 @@ type Dialer func(allow func(address string) error) dialFunc
 type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
 
 func osDialer(allow func(address string) error) dialFunc {
-	return (&net.Dialer{Control: func(_, address string, _ syscall.RawConn) error { return allow(address) }}).DialContext
+	return dial.With(&net.Dialer{Control: func(_, address string, _ syscall.RawConn) error { return allow(address) }})
 }

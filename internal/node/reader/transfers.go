@@ -2,14 +2,15 @@ package reader
 
 import (
 	"context"
+	"errors"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/dial"
 )
 
 const (
@@ -23,12 +24,11 @@ type transferLookup struct {
 	node  *node
 	seeds []string
 	turns *semaphore.Weighted
-	// knowing is the place, among those nodes, of the latest that could answer.
-	knowing atomic.Int64
+	race  dial.Race[bool]
 }
 
 func newTransferLookup(n *node, seeds []string) *transferLookup {
-	return &transferLookup{node: n, seeds: seeds, turns: semaphore.NewWeighted(mostTransferLookups)}
+	return &transferLookup{node: n, seeds: seeds, turns: semaphore.NewWeighted(mostTransferLookups), race: dial.Race[bool]{HeadStart: transferLookupTimeout / 4}}
 }
 
 // absent implements rpc.Config.Absent.
@@ -37,15 +37,14 @@ func (l *transferLookup) absent(ctx context.Context, transfer chain.Hash, before
 		return false
 	}
 	defer l.turns.Release(1)
-	urls, first := slices.Concat([]string{l.node.Health().Upstream}, l.seeds), int(l.knowing.Load())
-	for tried := range urls {
-		i := (first + tried) % len(urls)
-		if absent, known := l.ask(ctx, urls[i], transfer, before); known {
-			l.knowing.Store(int64(i))
-			return absent
+	urls := slices.Concat([]string{l.node.Health().Upstream}, l.seeds)
+	absent, _ := l.race.First(ctx, "", urls, func(ctx context.Context, url string) (bool, error) {
+		if absent, known := l.ask(ctx, url, transfer, before); known {
+			return absent, nil
 		}
-	}
-	return false
+		return false, errors.New("that node cannot know")
+	})
+	return absent
 }
 
 func (l *transferLookup) ask(ctx context.Context, url string, transfer chain.Hash, before uint64) (absent, known bool) {

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net"
 	"testing"
+	"time"
 
 	"kestrel/chain"
 	"kestrel/internal/lab/chaintest"
@@ -41,6 +42,10 @@ func TestOnlyANodeWithTheWholeHistoryCanCallATransferAbsent(t *testing.T) {
 		}
 		if !absent(unsent, seeds) {
 			t.Error("the seed that knows was not asked")
+		}
+		silent := serve(t, memory, func(ctx context.Context, listener net.Listener) error { <-ctx.Done(); return listener.Close() })
+		if began := time.Now(); !absent(unsent, []string{silent, seeds[2]}) || time.Since(began) >= transferLookupTimeout {
+			t.Error("a silent seed held up the one that knows")
 		}
 	})
 }

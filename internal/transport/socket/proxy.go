@@ -14,6 +14,8 @@ import (
 	"strings"
 
 	"golang.org/x/net/http/httpproxy"
+
+	"kestrel/internal/dial"
 )
 
 // mostProxyHeaderBytes bounds a proxy's answer to CONNECT.
@@ -32,7 +34,7 @@ func EnvironmentDialer(target string) DialFunc {
 		if err != nil {
 			return nil, err
 		} else if proxy == nil {
-			return new(net.Dialer).DialContext(ctx, network, address)
+			return dial.Context(ctx, network, address)
 		}
 		conn, err := tunnel(ctx, proxy, address)
 		if err != nil {
@@ -43,15 +45,18 @@ func EnvironmentDialer(target string) DialFunc {
 }
 
 func tunnel(ctx context.Context, proxy *url.URL, address string) (net.Conn, error) {
-	dial, port := new(net.Dialer).DialContext, "80"
+	port := "80"
 	if proxy.Scheme == "https" {
-		dial, port = new(tls.Dialer).DialContext, "443"
+		port = "443"
 	} else if proxy.Scheme != "http" {
 		return nil, fmt.Errorf("a %s proxy cannot be used: name an http or https one, or list the node in NO_PROXY", proxy.Scheme)
 	}
-	conn, err := dial(ctx, "tcp", net.JoinHostPort(proxy.Hostname(), cmp.Or(proxy.Port(), port)))
+	conn, err := dial.Context(ctx, "tcp", net.JoinHostPort(proxy.Hostname(), cmp.Or(proxy.Port(), port)))
 	if err != nil {
 		return nil, err
+	}
+	if proxy.Scheme == "https" {
+		conn = tls.Client(conn, &tls.Config{ServerName: proxy.Hostname()}) // The first write makes the handshake.
 	}
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	if err := askForTunnel(conn, proxy.User, address); err != nil {

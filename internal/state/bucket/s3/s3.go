@@ -20,6 +20,7 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
 
+	"kestrel/internal/dial"
 	"kestrel/internal/state/bucket"
 )
 
@@ -74,15 +75,15 @@ func New(config Config) (*Bucket, error) {
 }
 
 func newTransport(config Config) *http.Transport {
-	dial := config.Dial
-	if dial == nil {
-		dial = (&net.Dialer{Timeout: silencePatience}).DialContext
+	connect := config.Dial
+	if connect == nil {
+		connect = dial.With(&net.Dialer{Timeout: silencePatience})
 	}
 	return &http.Transport{
 		Proxy: http.ProxyFromEnvironment, TLSClientConfig: config.TLS, DisableCompression: true,
 		MaxIdleConnsPerHost: 64, IdleConnTimeout: silencePatience / 2,
 		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
-			conn, err := dial(ctx, network, address)
+			conn, err := connect(ctx, network, address)
 			if err != nil {
 				return nil, err
 			}
