@@ -82,8 +82,10 @@ type Event struct {
 	Position chain.Position `json:"position"`
 	// Cursor resumes just after this event.
 	Cursor Cursor `json:"cursor"`
-	// Stale is set while the node is not current.
+	// Stale is set while the node is not current, or the event is old.
 	Stale bool `json:"stale,omitzero"`
+	// Late says that the client library has set Stale, for the event's age. The node had not.
+	Late bool `json:"-"`
 	// Skipped counts the partial blocks that a quiet subscription passed over since its last event.
 	Skipped uint64 `json:"skipped,omitzero"`
 	// Receipts are those shown, or in a revocation those taken back.

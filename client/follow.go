@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,7 +24,7 @@ import (
 // A Quiet subscription leaves a silent node within half a second while a request of [Client.NewRequest] is unpaid, and else within 600 ms.
 //
 // Events have no proofs: confirm a payment with Await before handing over goods.
-// While no current node is in reach it yields heartbeats with Stale set. Events that a slow link has put two seconds behind have it too. A revocation lists
+// While no current node is in reach it yields heartbeats with Stale set. So does any event that is two seconds old, because of a backlog, a slow link or a slow loop. A revocation lists
 // every receipt that this loop yielded and that it takes back; it is only Incomplete
 // if it reaches back to before the loop began.
 //
@@ -104,9 +103,7 @@ type follower struct {
 	yield   func(api.Event, error) bool
 	trail   trail
 	lookout *retry.Lookout
-	// pace counts from waitingSince, the uptime at which the loop last asked for an event.
-	pace         retry.Pace
-	waitingSince time.Duration
+	pace    retry.Pace
 	// poll holds what the nodes have said about the cursor, and opened is how far the present one had got at the start of the visit.
 	poll   retry.Poll
 	opened api.AsOf
@@ -189,7 +186,6 @@ func (f *follower) listen(ctx context.Context, l *link, events chan api.Event) (
 	}
 	silence, sightings := time.NewTimer(lookout.Stretch(patience)), make(chan sighting)
 	heads := make(chan head)
-	f.waitingSince = cmp.Or(f.waitingSince, uptime())
 	askHead := func() { go l.tellHead(ctx, heads) }
 	for err == nil {
 		var look <-chan time.Time
@@ -220,7 +216,7 @@ func (f *follower) listen(ctx context.Context, l *link, events chan api.Event) (
 				f.Node, err = seen.node, errMoved
 			}
 		case head := <-heads:
-			f.pace.Saw(head.asOf, uptime()-head.asked)
+			f.pace.Saw(head.asOf, head.asked)
 		case f.Node = <-moves:
 			err = errMoved
 		case <-silence.C:
@@ -313,6 +309,7 @@ func (f *follower) subscribe(ctx context.Context, l *link, events chan<- api.Eve
 	opened, err := f.nodes.subscribe(ctx, l, f.params, events)
 	if err == nil {
 		f.refusals = 0
+		f.pace.Opened(opened.AsOf, uptime())
 	} else if IsForbidden(err) {
 		f.refusals++
 	}
@@ -345,10 +342,11 @@ func (f *follower) take(event api.Event, askHead func()) error {
 	if event.Type == api.EventHeartbeat { // A quiet trail has no head until its first receipt.
 		reached = event.Position.Seq
 	}
-	if f.pace.Heard(reached, uptime()-f.waitingSince, event.Stale) {
+	old, ask := f.pace.Heard(reached, event.Stale, uptime())
+	if ask {
 		askHead()
 	}
-	event.Stale = event.Stale || f.pace.Lags()
+	event.Late, event.Stale = old && !event.Stale, old || event.Stale
 	f.params.Cursor, f.stale = event.Cursor, event.Stale
 	if f.params.Quiet {
 		f.nodes.watches[f.Node].heard(f.trail.head.Seq)
@@ -364,7 +362,6 @@ func (f *follower) take(event api.Event, askHead func()) error {
 	if !f.yield(event, gap) {
 		return errLoopEnded
 	}
-	f.waitingSince = uptime()
 	return nil
 }
 

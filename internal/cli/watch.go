@@ -72,7 +72,9 @@ func (c *commentator) describe(event *api.Event) string {
 	}
 	if event.Stale != c.stale {
 		c.stale = event.Stale
-		if c.stale {
+		if event.Late {
+			say("stale", "these events are over two seconds old")
+		} else if c.stale {
 			say("stale", "no current node is in reach")
 		} else {
 			say("current", "following the chain again")

@@ -20,7 +20,7 @@ func (f *follower) noteConflict(ctx context.Context, known *chain.Network, event
 	switch {
 	case errors.Is(err, client.ErrConflict):
 		return f.beginConflict(ctx, database.Conflict{Restart: lastRestart(f.nodes.Load().Network())})
-	case event.Stale || event.Type != api.EventLocked || !f.Health().Conflict:
+	case event.Stale && !event.Late || event.Type != api.EventLocked || !f.Health().Conflict:
 		return nil
 	}
 	return f.changeConflict(ctx, func(c database.Conflict) database.Conflict {

@@ -238,7 +238,7 @@ func (f *follower) follow(ctx context.Context, nodes *client.Client) error {
 				return errOldSubscription
 			}
 			unsaved := f.noteConflict(ctx, known, &event, err)
-			if !event.Stale && (err == nil || errors.Is(err, client.ErrReset)) {
+			if (!event.Stale || event.Late) && (err == nil || errors.Is(err, client.ErrReset)) {
 				f.freshness.confirm(known, silences)
 			}
 			if err := errors.Join(err, unsaved); errors.Is(err, client.ErrReset) {

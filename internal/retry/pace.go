@@ -8,37 +8,46 @@ import (
 	"kestrel/chain"
 )
 
-// A Pace notices a subscription whose events keep coming, but more slowly than the chain makes them.
-// The node calls them current when it sends them, and they age on the way.
+// A Pace says how old a subscription's events may be when its loop gets them. The node calls them
+// current when it sends them, and they age on a slow link, behind a slow loop, or in a backlog.
 type Pace struct {
-	// seq is that of the latest event, and age how old it may be. That grows whenever
-	// events are waited for longer than the chain takes to make them, until the node's answer corrects it.
-	seq uint64
-	age time.Duration
-	// unasked is how long events have been waited for since the last question.
-	unasked time.Duration
+	// The chain had got to head at the time headAt. It is taken to have gone on steadily, until an event or the node's answer corrects that.
+	head   uint64
+	headAt time.Duration
+	// seq is that of the latest event.
+	seq     uint64
+	askedAt time.Duration
 }
 
-// Heard takes the seq that the events have reached, or zero if the last does not tell, and how long the last was waited for. It reports whether to ask the node how far it has got.
-func (p *Pace) Heard(seq uint64, waited time.Duration, stale bool) (ask bool) {
-	seq = cmp.Or(seq, p.seq)
-	p.seq, p.age = seq, max(p.age+waited-timeToMake(p.seq, seq), 0)
-	if p.unasked += waited; stale || p.age < slipLimit || p.unasked < slipLimit {
-		return false
+// Opened begins a visit to a node, which has just said how far it has got.
+func (p *Pace) Opened(asOf api.AsOf, now time.Duration) {
+	*p = Pace{head: asOf.Seq, headAt: now, askedAt: now}
+}
+
+// Heard takes the seq that the events have reached, or zero if the last does not tell.
+// It reports whether that event may be old, and whether to ask the node how far it has got.
+func (p *Pace) Heard(seq uint64, stale bool, now time.Duration) (old, ask bool) {
+	seq = cmp.Or(seq, p.seq, p.head)
+	if seq < p.seq { // A revocation is no older than what it takes back.
+		p.headAt += timeToMake(seq, p.seq)
 	}
-	p.unasked = 0
-	return true
+	p.seq = seq
+	age := now - p.headAt + timeToMake(seq, p.head) - timeToMake(p.head, seq)
+	if age < 0 {
+		p.head, p.headAt = seq, now
+	}
+	if ask = !stale && min(age, now-p.askedAt) >= slipLimit; ask {
+		p.askedAt = now
+	}
+	return age >= worryingLag*chain.PartialInterval, ask
 }
 
-// Saw takes the node's answer, and how long that took: it may have queued behind the events.
-func (p *Pace) Saw(asOf api.AsOf, took time.Duration) {
+// Saw takes the node's answer, and when it was asked for: it may have queued behind the events.
+func (p *Pace) Saw(asOf api.AsOf, asked time.Duration) {
 	if !asOf.Stale {
-		p.age = max(took+timeToMake(p.seq, asOf.Seq)-timeToMake(asOf.Seq, p.seq), 0)
+		p.head, p.headAt = asOf.Seq, asked
 	}
 }
-
-// Lags reports whether the latest event may be old.
-func (p *Pace) Lags() bool { return p.age >= worryingLag*chain.PartialInterval }
 
 func timeToMake(from, to uint64) time.Duration {
 	return time.Duration(min(to-min(to, from), 1<<20)) * chain.PartialInterval

@@ -330,3 +330,25 @@ func TestOneTurnServesACrowdWhatEachWouldHaveReadAlone(t *testing.T) {
 		time.Sleep(heartbeatAfter)
 	})
 }
+
+func TestLiveEventsAreStaleWhileTheyWaitBehindUnreadOnes(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		r.subscribe(api.SubscribeParams{}).CatchUp(t.Context())
+		lastAfter := func(partials int) api.Event {
+			for range partials {
+				time.Sleep(chain.PartialInterval)
+				for r.grow(1); r.advance(); {
+				}
+			}
+			events := r.heard()
+			return events[len(events)-1]
+		}
+		for _, unread := range []int{0, 8 << 20, 0} {
+			r.near.Send(nil, fmt.Appendf(nil, `{"params":{"padding":"%s"}}`, slices.Repeat([]byte("x"), unread)))
+			if stale := lastAfter(11).Stale; stale != (unread > 0) {
+				t.Fatalf("a second behind %d unread bytes, stale is %v", unread, stale)
+			}
+		}
+	})
+}

@@ -196,7 +196,7 @@ func (s *Subscription) tell(n *notice, matches []match) {
 }
 
 func (s *Subscription) send(n *notice, body []byte, matched bool) {
-	head := s.head
+	var fields []byte // those that are not in the body, which many share
 	if s.hush != nil {
 		instead, skipped := s.hush.sift(n, matched)
 		if instead == nil {
@@ -205,8 +205,16 @@ func (s *Subscription) send(n *notice, body []byte, matched bool) {
 			body = instead.bare(false)
 		}
 		if skipped > 0 {
-			head, body = append(strconv.AppendUint(append(slices.Clip(head), `{"skipped":`...), skipped, 10), ','), body[len("{"):]
+			fields = append(strconv.AppendUint(append(fields, `"skipped":`...), skipped, 10), ',')
 		}
+	}
+	// A live event is as old as what it must wait behind. Only the hub sends those, and it has dated the notice.
+	if s.audience != nil && !n.event.Stale && s.subscriber.socket.Late(n.at, mostLag*chain.PartialInterval) {
+		fields = append(fields, `"stale":true,`...)
+	}
+	head := s.head
+	if fields != nil {
+		head, body = slices.Concat(head, []byte("{"), fields), body[len("{"):]
 	}
 	if matched && s.compact {
 		s.subscriber.socket.SendBinary(head, body)

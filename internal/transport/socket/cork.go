@@ -5,6 +5,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -14,6 +15,8 @@ type corkable struct {
 	net.Conn
 	patience time.Duration
 	arrival  arrival
+	// sent counts the bytes that it has begun to write.
+	sent atomic.Int64
 
 	mu   sync.Mutex
 	held *bytes.Buffer // nil unless corked
@@ -78,6 +81,7 @@ func (c *corkable) send(p []byte) (sent int, err error) {
 		if err := c.SetWriteDeadline(time.Now().Add(c.patience)); err != nil {
 			return sent, err
 		}
+		c.sent.Add(int64(len(piece)))
 		n, err := c.Conn.Write(piece)
 		if sent += n; err != nil {
 			return sent, err

@@ -59,6 +59,8 @@ type message struct {
 	kind       websocket.MessageType
 	// records counts those that SendRecord has put in it.
 	records int
+	// pong, if not nil, is a whole frame that is written in place of a message.
+	pong []byte
 }
 
 // fullMessage is the size at which a binary message takes no further records. The
@@ -73,6 +75,10 @@ type outbox struct {
 	writing bool          // a goroutine is running flush
 	used    bool          // flush has run since wasIdle did
 	shrunk  chan struct{} // if not nil, closed when the backlog next shrinks
+	retired int64         // bytes that have been written
+	checked checkpoint
+	// pongs counts those in the queue, of which the last has the index lastPong.
+	pongs, lastPong int
 }
 
 // Rationed reports whether the socket's budget is used up, so that it may have only its Allowance.
@@ -184,7 +190,7 @@ func (s *Socket) take() (burst []message) {
 	o := &s.outbox
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.used = true
+	o.used, o.pongs = true, 0
 	if o.writing = len(o.queue) > 0; o.writing {
 		burst, o.queue, o.spare = o.queue, o.spare, nil
 	}
@@ -203,6 +209,7 @@ func (s *Socket) retire(burst []message) (busy bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	s.grow(-size)
+	o.retired += int64(size)
 	if o.shrunk != nil {
 		close(o.shrunk)
 		o.shrunk = nil
@@ -216,7 +223,10 @@ func (s *Socket) write(burst []message) (err error) {
 	defer giveBack(whole)
 	s.wire.cork()
 	for i := 0; i < len(burst) && err == nil; i++ {
-		if m := &burst[i]; len(m.body) > mostHeld {
+		if m := &burst[i]; m.pong != nil {
+			_, err = s.wire.Write(m.pong)
+			continue
+		} else if len(m.body) > mostHeld {
 			err = s.writeInPieces(m)
 			continue
 		}

@@ -43,15 +43,22 @@ type Socket struct {
 	outbox outbox
 	// idle is nil unless this end keeps the connection alive.
 	idle *time.Timer
+	// masks says that this end is the client, whose frames are masked.
+	masks bool
 
 	closing sync.Once
 	done    chan struct{}
 }
 
-func newSocket(frames *websocket.Conn, wire *corkable, limits Limits) *Socket {
+func newSocket(limits Limits, masks bool) *Socket {
+	return &Socket{wire: &corkable{patience: limits.WritePatience}, limits: limits, masks: masks, done: make(chan struct{})}
+}
+
+// open ends the handshake.
+func (s *Socket) open(frames *websocket.Conn) {
+	s.frames = frames
 	frames.SetReadLimit(-1) // Read enforces it, and leaves the chance to say why.
-	wire.arrival.end()      // The handshake was no part of a message.
-	return &Socket{frames: frames, wire: wire, limits: limits, done: make(chan struct{})}
+	s.wire.arrival.end()    // The handshake was no part of a message.
 }
 
 // TextOnly is a subprotocol that means the same as none. A browser that offers any subprotocol needs one to be chosen.
@@ -66,12 +73,13 @@ func (s *Socket) Binary() bool {
 // Accept upgrades a request from any origin, with one of the subprotocols if the client offers it. If it fails, it has answered the request.
 // The socket pings when it is idle, so that proxies keep it open.
 func Accept(w http.ResponseWriter, r *http.Request, limits Limits, subprotocols ...string) (*Socket, error) {
-	upgrade := &hijacker{ResponseWriter: w, wire: &corkable{patience: limits.WritePatience}}
-	frames, err := websocket.Accept(upgrade, r, &websocket.AcceptOptions{InsecureSkipVerify: true, Subprotocols: subprotocols})
+	s := newSocket(limits, false)
+	upgrade := &hijacker{ResponseWriter: w, wire: s.wire}
+	frames, err := websocket.Accept(upgrade, r, &websocket.AcceptOptions{InsecureSkipVerify: true, Subprotocols: subprotocols, OnPingReceived: s.queuePong})
 	if err != nil {
 		return nil, err
 	}
-	s := newSocket(frames, upgrade.wire, limits)
+	s.open(frames)
 	s.keepAlive()
 	return s, nil
 }
@@ -122,7 +130,7 @@ type DialFunc = func(ctx context.Context, network, address string) (net.Conn, er
 
 // Dial connects to an http, https, ws or wss URL, and offers the subprotocols. The context only bounds the handshake.
 func Dial(ctx context.Context, dial DialFunc, url string, credentials Credentials, limits Limits, subprotocols ...string) (*Socket, error) {
-	wire := &corkable{patience: limits.WritePatience}
+	s := newSocket(limits, true)
 	once := &http.Transport{
 		TLSClientConfig: credentials.TLS,
 		DialContext: func(_ context.Context, network, address string) (net.Conn, error) {
@@ -130,8 +138,8 @@ func Dial(ctx context.Context, dial DialFunc, url string, credentials Credential
 			if err != nil {
 				return nil, err
 			}
-			wire.Conn = conn
-			return wire, nil
+			s.wire.Conn = conn
+			return s.wire, nil
 		},
 	}
 	defer once.CloseIdleConnections()
@@ -139,10 +147,11 @@ func Dial(ctx context.Context, dial DialFunc, url string, credentials Credential
 		Transport:     once,
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
-	options := &websocket.DialOptions{HTTPClient: direct, HTTPHeader: credentials.Authorize(http.Header{}), Subprotocols: subprotocols}
+	options := &websocket.DialOptions{HTTPClient: direct, HTTPHeader: credentials.Authorize(http.Header{}), Subprotocols: subprotocols, OnPingReceived: s.queuePong}
 	frames, response, err := websocket.Dial(ctx, url, options) //nolint:bodyclose // The library closes it.
 	if err == nil {
-		return newSocket(frames, wire, limits), nil
+		s.open(frames)
+		return s, nil
 	}
 	if response != nil && response.Body != nil {
 		body, _ := io.ReadAll(response.Body) // The library has already copied its start to memory.

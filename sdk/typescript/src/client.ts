@@ -619,7 +619,8 @@ export class Client {
    * restart, save an event's cursor together with what the event caused, and pass it in `params`.
    *
    * Events have no proofs: confirm a payment with `wait` before handing over goods. While no current node is in
-   * reach it yields a stale heartbeat. If every node says that it lacks what follows the cursor, it throws a ResetError.
+   * reach it yields a stale heartbeat. An event that is two seconds old is stale too, also in a backlog.
+   * If every node says that it lacks what follows the cursor, it throws a ResetError.
    * A node that is out of reach may have the events, so it waits for that one.
    * If the nodes' chain contradicts what the cursor was told is final, it throws a ConflictError.
    */

@@ -30,7 +30,6 @@ const HEAD_PATIENCE_MS = 60_000;
 /** Carries one subscription from node to node. */
 export class Follower {
   readonly #trail = new Trail();
-  readonly #pace = new Pace();
   readonly #lookout: Lookout;
   /** What the nodes have said about the cursor. */
   readonly #poll: Poll;
@@ -103,6 +102,7 @@ export class Follower {
       const link = await dialing;
       this.#refusals = 0;
       this.#opened = opened.as_of ?? { seq: 0, stale: false };
+      const pace = new Pace(this.#opened.seq, performance.now());
       if (!this.params.cursor) {
         if (isLeftBehind(link, this.#opened.seq, this.#opened.stale)) throw new StaleError(); // Its cursor would be on the branch that has ended.
         this.#beginAt(opened.cursor);
@@ -116,8 +116,7 @@ export class Follower {
         if (shared.failure) throw shared.failure;
       }
       this.#lookout.opened(node, this.#opened.seq, performance.now());
-      for (const pace = this.#pace; ;) {
-        const began = performance.now();
+      for (;;) {
         const next = this.#nextEvent(link.connection).catch((failure) => {
           if (failure instanceof Silence) this.#lookout.gaveUp();
           throw failure;
@@ -133,15 +132,16 @@ export class Follower {
         const now = performance.now();
         // A quiet trail has no head until its first receipt.
         const { seq } = event.type === "heartbeat" ? event.position : this.#trail.head;
-        if (pace.heard(seq, now - began, event.stale)) {
+        const { old, ask } = pace.heard(seq, now, event.stale);
+        if (ask) {
           // It asks on the subscription's own connection, since a token may allow no other.
           link.connection
             .call<Status>("kestrel_status", {}, HEAD_PATIENCE_MS)
-            .then(({ as_of }) => pace.saw(as_of, performance.now() - now))
+            .then(({ as_of }) => pace.saw(as_of, now))
             .catch(() => {}); // It asks again in a second.
         }
-        this.#stale ||= pace.lags;
-        yield pace.lags ? { ...event, stale: true } : event;
+        this.#stale ||= old;
+        yield old ? { ...event, stale: true } : event;
         this.#lookout.heard(event, performance.now());
         if (this.#lookout.lags()) yield* this.#warn();
         const better = this.#lookout.leaves(performance.now());
