@@ -39,11 +39,10 @@ func NewOffences(perSecond int) *Offences {
 }
 
 // A Probation says whether what one connection sends must be checked singly, at its own cost. Good messages work it off,
-// so a gateway that passed on one user's mistake is soon back to full speed and has nothing refused.
+// so a gateway that passed on one user's mistake is soon back to full speed. It refuses nothing: the source's ordinary rate bounds the checks.
 type Probation struct {
 	source *Offences
 	checks atomic.Int64 // single checks still to come
-	guilty atomic.Bool  // this very connection has offended
 }
 
 // NewProbation is for a new connection. An offender cannot clear its name by connecting again.
@@ -60,7 +59,6 @@ func (p *Probation) Offend() {
 	if p.source.latest.Note(); !p.source.rate.Allow() {
 		p.source.flooded.Note()
 	}
-	p.guilty.Store(true)
 	p.checks.Store(min(p.checks.Load()+checksPerOffence, mostChecks))
 }
 
@@ -69,18 +67,9 @@ func (p *Probation) Applies() bool {
 	return p.checks.Load() > 0 || p.source.flooded.Within(OffenceMemory)
 }
 
-// AllowCheck is false for an offender whose source has wasted too many checks of late.
-func (p *Probation) AllowCheck() bool {
-	if p.guilty.Load() && p.source.rate.Tokens() < 1 {
-		p.source.flooded.Note()
-		return false
-	}
-	return true
-}
-
 // Pass records a check that found nothing wrong.
 func (p *Probation) Pass() {
-	if p.checks.Load() > 0 && p.checks.Add(-1) == 0 {
-		p.guilty.Store(false)
+	if p.checks.Load() > 0 {
+		p.checks.Add(-1)
 	}
 }

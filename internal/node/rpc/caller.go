@@ -93,11 +93,8 @@ func (c *caller) afford(ctx context.Context, size int, batch bool) bool {
 	return (!batch || c.source.waste.Wait(ctx, 0, longestHold)) && (size <= smallMessage || c.source.kibibytes.Wait(ctx, size>>10, longestHold))
 }
 
-// verify checks one signature, unless the connection's source has wasted too many checks of late.
+// verify checks one signature. The call has paid for that from its source's rate.
 func (c *caller) verify(payment *chain.Payment) *api.Error {
-	if !c.probation.AllowCheck() {
-		return api.Refusef(api.CodeRateLimited, "too many bad signatures").After(retryHint)
-	}
 	if !payment.Verify() {
 		c.probation.Offend()
 		return api.Refusef(api.CodeBadSignature, "the payer's key did not sign this payment")

@@ -23,7 +23,7 @@ type Limits struct {
 	RequestBytes            int           `help:"The size of a request (1 MiB)."`
 	BatchCalls              int           `help:"Calls in a batch (1,000)."`
 	SourceRate              int           `help:"Calls a second from one source; costly ones count as several (500,000)."`
-	BadSignatureRate        int           `help:"Bad signatures a second from one source (500)."`
+	BadSignatureRate        int           `help:"Bad signatures a second from one source, beyond which all its payments are checked singly (500)."`
 	BacklogBytes            int           `help:"How far one WebSocket client may fall behind (16 MiB)."`
 	TotalBacklogBytes       int           `help:"How far all of them together may (512 MiB)."`
 	ReadPatience            time.Duration `help:"How long a client may take to send a request (10s)."`

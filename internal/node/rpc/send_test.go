@@ -116,16 +116,23 @@ func TestAConnectionThatSendsBadSignaturesIsCheckedSingly(t *testing.T) {
 	})
 }
 
-func TestAFloodOfBadSignaturesIsRateLimitedAndItsNeighboursAreNot(t *testing.T) {
+func TestBadSignaturesCostOnlyTheSourcesOrdinaryRate(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
-		f := start(t, rpc.Limits{BadSignatureRate: 2})
+		f := start(t, rpc.Limits{BadSignatureRate: 2, SourceRate: 100})
 		bad := forge(f.sign(f.Purchase(0, 1, 1)))
-		until(t, "the flood is limited", func() bool {
-			refusal, _ := errors.AsType[*api.Error](f.send(bad).err)
-			return refusal.Code == api.CodeRateLimited && refusal.Data.Refused && refusal.Data.RetryAfterMS > 0
-		})
-		f.conn = f.dial(f.node)
+		for range 20 {
+			wantError(t, f.send(bad).err, api.CodeBadSignature, api.ScopeSend)
+		}
 		wantState(t, f.send(f.sign(f.Purchase(0, 1, 1))), api.StateAccepted)
+		checked, began := 0, time.Now()
+		for range 1000 {
+			if refusal, _ := errors.AsType[*api.Error](f.send(bad).err); refusal.Code == api.CodeBadSignature {
+				checked++
+			}
+		}
+		if allowed := 100 * (2 + time.Since(began).Seconds()); float64(checked) > allowed {
+			t.Fatalf("%d were checked in %v", checked, time.Since(began))
+		}
 	})
 }
 
@@ -133,10 +140,9 @@ func TestAFloodPutsItsSourcesOlderConnectionsOnProbation(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		f := start(t, rpc.Limits{BadSignatureRate: 2})
 		submitted, sleeper, bad := f.countSubmissions(), f.dial(f.node), forge(f.sign(f.Purchase(0, 1, 1)))
-		until(t, "the flood is limited", func() bool {
-			refusal, _ := errors.AsType[*api.Error](f.send(bad).err)
-			return refusal.Code == api.CodeRateLimited
-		})
+		for range 3 {
+			wantError(t, f.send(bad).err, api.CodeBadSignature, api.ScopeSend)
+		}
 		f.conn = sleeper
 		wantError(t, f.send(bad).err, api.CodeBadSignature, api.ScopeSend)
 		equal(t, submitted.Load(), 1)
