@@ -103,7 +103,8 @@ func (c *indexCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return wrongSettings(err)
 	}
-	log := (&nodeFlags{LogFormat: c.LogFormat, LogLevel: c.LogLevel}).logger()
+	log, queue := openLog(os.Stderr, c.LogFormat, c.LogLevel)
+	defer queue.Flush()
 	secure, metrics, err := c.serving(ctx, log)
 	if err != nil {
 		return err
@@ -118,7 +119,7 @@ func (c *indexCommand) Run(ctx context.Context) error {
 		Nodes:    nodes,
 		Database: database.Config{Source: c.Database},
 		Scope:    api.IndexScope{Accounts: c.Accounts, Share: (*api.Share)(c.Share)}, SkipPast: c.SkipPast, KeepMonths: int(c.KeepMonths),
-		ConflictFile: c.conflictFile(), Listener: secure(listener), Collectors: metrics, Token: token, Access: holders, Groups: groups, Logins: logins, Explorer: web.Explorer, Log: log,
+		ConflictFile: c.conflictFile(), Listener: secure(listener), Collectors: append(metrics, queue.Collector()), Token: token, Access: holders, Groups: groups, Logins: logins, Explorer: web.Explorer, Log: log,
 		Guard: guard, Backoff: c.WebhooksBackoff, KeepMessages: c.WebhooksKeep,
 	})
 	if _, ok := errors.AsType[index.SettingsError](err); ok {

@@ -17,7 +17,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kestrel/internal/node/daemon"
-	"kestrel/internal/node/monitor"
 	"kestrel/internal/node/rpc"
 	"kestrel/internal/state/genesis"
 	"kestrel/internal/state/replica"
@@ -60,11 +59,15 @@ type nodeFlags struct {
 var lastingErrors = []error{daemon.ErrSettings, store.ErrWrongChain, store.ErrNewerFormat, store.ErrOlderFormat, replica.ErrPurpose, replica.ErrOutdated, replica.ErrAbandoned, syscall.ENOTDIR}
 
 func (f *nodeFlags) run(ctx context.Context, retain time.Duration, node func(context.Context, daemon.Settings) error) (err error) {
-	s := daemon.Settings{Data: f.Data, Retain: retain, RelayTo: f.RelayTo, Limits: f.Limits, Log: f.logger()}
+	log, queue := openLog(os.Stderr, f.LogFormat, f.LogLevel)
+	defer queue.Flush()
+	s := daemon.Settings{Data: f.Data, Retain: retain, RelayTo: f.RelayTo, Limits: f.Limits, Log: log}
+	s.Collectors = append(s.Collectors, queue.Collector())
 	if err := errors.Join(f.Limits.Check(), checkAddresses("--metrics-listen", f.MetricsListen), checkAddresses("--debug-listen", f.DebugListen)); err != nil {
 		return wrongSettings(err)
 	}
 	f.warnOfRetired(s.Log)
+	f.warnOfShortage(s.Log)
 	s.Trusted, s.ConfirmRetain = f.Trusted, f.ConfirmRetain
 	if s.Access, err = f.access(); err != nil {
 		return wrongSettings(err)
@@ -99,16 +102,12 @@ func (f *nodeFlags) run(ctx context.Context, retain time.Duration, node func(con
 	return nil
 }
 
-func (f *nodeFlags) logger() *slog.Logger {
-	return monitor.NewLogger(os.Stderr, f.LogFormat == "json", f.LogLevel)
-}
-
 func (f *nodeFlags) listen(ctx context.Context, s *daemon.Settings) (net.Listener, error) {
 	secure, metrics, err := f.serving(ctx, s.Log)
 	if err != nil {
 		return nil, err
 	}
-	s.Collectors = metrics
+	s.Collectors = append(s.Collectors, metrics...)
 	listener, err := listenOn(f.Listen)
 	if err != nil {
 		return nil, err

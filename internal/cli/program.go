@@ -17,6 +17,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"kestrel/internal/node/monitor"
 	"kestrel/internal/redact"
 	"kestrel/internal/version"
 )
@@ -111,14 +112,23 @@ func (p Program) Main() {
 	if err == nil {
 		return
 	}
-	fmt.Fprintln(os.Stderr, p.Name+":", redact.Text(err.Error()))
+	p.report(os.Stderr, err)
 	if exit, ok := errors.AsType[exitError](err); ok {
 		os.Exit(exit.code)
 	}
 	os.Exit(exitFailure)
 }
 
-func (p Program) run(ctx context.Context, args []string, stdout io.Writer) error {
+func (p Program) report(out io.Writer, err error) {
+	if _, ok := errors.AsType[serviceError](err); ok {
+		queue := monitor.NewLogQueue(out)
+		defer queue.Flush()
+		out = queue
+	}
+	_, _ = fmt.Fprintln(out, p.Name+":", redact.Text(err.Error())) // There is nowhere else to say it.
+}
+
+func (p Program) run(ctx context.Context, args []string, stdout io.Writer) (err error) {
 	var everywhere struct {
 		Version kong.VersionFlag `help:"Print the program's version."`
 	}
@@ -151,6 +161,12 @@ func (p Program) run(ctx context.Context, args []string, stdout io.Writer) error
 		hangups := make(chan os.Signal, 1)
 		signal.Notify(hangups, syscall.SIGHUP)
 		defer signal.Stop(hangups)
+		outliveOutput()
+		defer func() {
+			if err != nil {
+				err = serviceError{err}
+			}
+		}()
 	}
 	command.BindTo(keys.addTo(ctx, args), (*context.Context)(nil))
 	return explainForbidden(command.Run())
@@ -173,7 +189,7 @@ func parse(parser *kong.Kong, args []string) (*kong.Context, error) {
 	return parsed, cmp.Or(checkFilled(parsed, args), checkOnce(parsed))
 }
 
-// outliveOutput is for a command whose exit code speaks of money. A closed pipe then fails its writes, and does not end it.
+// outliveOutput is for a service, or a command whose exit code speaks of money. A closed pipe then fails its writes, and does not end it.
 func outliveOutput() { signal.Ignore(syscall.SIGPIPE) }
 
 // bestEffort ignores a writer's failures.

@@ -15,8 +15,17 @@ func Available() (bytes uint64, known bool) {
 	if !known {
 		return 8 << 30, false
 	}
+	return min(kibibytes<<10, Total()), true
+}
+
+// Total returns how many bytes the process could have at best, whatever else runs. If that is unknown, it sets no limit.
+func Total() uint64 {
 	groups, _ := os.ReadFile("/proc/self/cgroup") // Without it, only a container's limit counts.
-	return min(kibibytes<<10, groupLimit("/sys/fs/cgroup", string(groups))), true
+	limit := groupLimit("/sys/fs/cgroup", string(groups))
+	if kibibytes, known := numberIn("/proc/meminfo", `MemTotal: *(\d+) kB`); known {
+		return min(kibibytes<<10, limit)
+	}
+	return limit
 }
 
 // groupLimit returns the lowest limit of the control groups that a process is in, and of those above them.
