@@ -1,6 +1,6 @@
 # Prometheus alert rules. They expect each node's /metrics to be scraped every 15 s or less,
-# under the jobs kestrel-validator, kestrel-reader and kestrel-index. The first must list every validator,
-# since the rules count its targets. docs/operating.md says what to do, and alerts_test.yml tests each rule.
+# under the jobs kestrel-validator, kestrel-reader and kestrel-index. The first needs only your own validators.
+# docs/operating.md says what to do, and alerts_test.yml tests each rule.
 groups:
   - name: kestrel-chain
     rules:
@@ -17,13 +17,16 @@ groups:
         for: 30s
         labels: {severity: page}
         annotations: {summary: "No validator is finalizing blocks, or none can be reached."}
+      # The count of targets stands in while no validator reports the chain's.
+      - record: kestrel:validators
+        expr: max(kestrel_validators) or count(up{job="kestrel-validator"})
       # The second half is for small networks: three of four are 75%, but only just a majority.
       - alert: KestrelMajorityAtRisk
         expr: |
-          (max(kestrel_live_peers) + 1 or vector(0)) < count(up{job="kestrel-validator"}) * 0.7
+          (max(kestrel_live_peers) + 1 or vector(0)) < max(kestrel:validators) * 0.7
           or (
-            max(kestrel_live_peers) + 1 <= floor(count(up{job="kestrel-validator"}) / 2) + 1
-            and max(kestrel_live_peers) + 1 < count(up{job="kestrel-validator"})
+            max(kestrel_live_peers) + 1 <= floor(max(kestrel:validators) / 2) + 1
+            and max(kestrel_live_peers) + 1 < max(kestrel:validators)
           )
         for: 1m
         labels: {severity: page}

@@ -94,6 +94,16 @@ tests:
       - {eval_time: 5m, alertname: KestrelMajorityAtRisk}
       - {eval_time: 7m, alertname: KestrelMajorityAtRisk, exp_alerts: *atRisk}
 
+  - name: a member that scrapes only its own validator sees two of five fail
+    interval: 15s
+    input_series:
+      - {series: 'up{job="kestrel-validator", instance="v0"}', values: 1x40}
+      - {series: 'kestrel_validators{job="kestrel-validator", instance="v0"}', values: 5x40}
+      - {series: 'kestrel_live_peers{job="kestrel-validator", instance="v0"}', values: 3x20 2x20}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: KestrelMajorityAtRisk}
+      - {eval_time: 7m, alertname: KestrelMajorityAtRisk, exp_alerts: *atRisk}
+
   - name: of twelve validators, eight are under 70%, though seven would do
     interval: 15s
     input_series:

@@ -30,6 +30,7 @@ import (
 	"kestrel/internal/index/database"
 	"kestrel/internal/index/httpapi"
 	"kestrel/internal/index/webhook"
+	"kestrel/internal/limit"
 	"kestrel/internal/version"
 	"kestrel/internal/wait"
 )
@@ -149,8 +150,13 @@ func Run(ctx context.Context, config Config) error {
 }
 
 func serve(ctx context.Context, listener net.Listener, handler http.Handler, log *slog.Logger) error {
+	files := limit.OpenFiles()
+	connections := httpapi.ConnectionsWithin(files)
+	if connections < httpapi.MostConnections {
+		log.Warn("taking fewer connections, because of the limit on open files", "connections", connections, "files", files)
+	}
 	server := &http.Server{
-		Handler: handler, ConnState: httpapi.LimitConnections(), ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelDebug),
+		Handler: handler, ConnState: httpapi.LimitConnections(connections), ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelDebug),
 		ReadTimeout: 10 * time.Second, WriteTimeout: time.Minute, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10,
 	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()

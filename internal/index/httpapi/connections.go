@@ -12,13 +12,15 @@ import (
 // MostConnections bounds the index's connections, and so the memory for requests that are being read or wait.
 const MostConnections = 2000
 
-// tooMany is the whole response to a connection that finds no place.
-var tooMany = append([]byte("HTTP/1.1 503 Service Unavailable\r\nContent-Type: application/json\r\nRetry-After: 1\r\nConnection: close\r\n\r\n"),
-	encode(failure(api.IndexUnavailable, "the index takes %d connections, and this address has its share", MostConnections).body)...)
+// ConnectionsWithin returns how many to take if the process may open so many files. Half of those are kept for webhooks, nodes and the database.
+func ConnectionsWithin(files uint64) int { return int(min(MostConnections, files/2)) }
 
 // LimitConnections returns an http.Server's ConnState that bounds its connections.
-func LimitConnections() func(net.Conn, http.ConnState) {
-	open := &limit.Connections{Max: MostConnections, Few: 1}
+func LimitConnections(most int) func(net.Conn, http.ConnState) {
+	// tooMany is the whole response to a connection that finds no place.
+	tooMany := append([]byte("HTTP/1.1 503 Service Unavailable\r\nContent-Type: application/json\r\nRetry-After: 1\r\nConnection: close\r\n\r\n"),
+		encode(failure(api.IndexUnavailable, "the index takes %d connections, and this address has its share", most).body)...)
+	open := &limit.Connections{Max: most, Few: 1}
 	return func(conn net.Conn, state http.ConnState) {
 		// Writing to a TLS connection, or closing it, could wait for the client.
 		secured, isTLS := conn.(*tls.Conn)

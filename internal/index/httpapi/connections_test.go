@@ -11,7 +11,7 @@ import (
 // The server accepts no connection while it refuses one, so a wait for a silent client's handshake would stop it.
 func TestRefusingATLSConnectionDoesNotWaitForItsClient(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		note := LimitConnections()
+		note := LimitConnections(MostConnections)
 		var ours, theirs net.Conn
 		for range MostConnections + 1 {
 			ours, theirs = net.Pipe()

@@ -194,7 +194,7 @@ func routes(config Config) map[string]route {
 		"GET /v1/openapi.json": {plain(func(*http.Request) (any, error) { return openAPI(), nil }), anyone},
 
 		"GET /livez":   {plain(func(*http.Request) (any, error) { return "ok", nil }), anyone},
-		"GET /readyz":  {plain(config.ready), anyone},
+		"GET /readyz":  {plain((&readiness{Config: config}).check), anyone},
 		"OPTIONS /v1/": {http.HandlerFunc(preflight), anyone},
 		"/v1/":         {plain(noSuchPath), anyone},
 		"/":            {http.HandlerFunc(config.explorer), anyone},
@@ -211,13 +211,6 @@ func (c *Config) metrics(w http.ResponseWriter, r *http.Request) {
 		return families, err
 	})
 	promhttp.HandlerFor(gather, promhttp.HandlerOpts{DisableCompression: true}).ServeHTTP(w, r)
-}
-
-func (c *Config) ready(r *http.Request) (any, error) {
-	if health := c.Follower.Health(); health.Stale {
-		return nil, failure(api.IndexBehind, "the index is not current. %s", grantOf(r.Context()).problem(health))
-	}
-	return "ok", nil
 }
 
 // preflight lets a page of any origin send a token with its queries. A browser never adds one by itself.

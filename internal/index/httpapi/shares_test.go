@@ -53,7 +53,7 @@ func open(conns []*fakeConn) (count int) {
 }
 
 func TestAFullIndexTakesConnectionsFromTheAddressWithMost(t *testing.T) {
-	observe := LimitConnections()
+	observe := LimitConnections(MostConnections)
 	crowd, shop := connect(observe, 1, 2*MostConnections), connect(observe, 2, 10)
 	crowd = append(crowd, connect(observe, 1, 100)...)
 	if open(crowd) != MostConnections-10 || open(shop) != 10 {
@@ -178,4 +178,12 @@ func TestThoseWithMostUnreadAnswersMakeRoomForOthers(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestCallersLeaveHalfOfTheOpenFiles(t *testing.T) {
+	for files, want := range map[uint64]int{1024: 512, 65536: MostConnections} {
+		if got := open(connect(LimitConnections(ConnectionsWithin(files)), 1, 2*MostConnections)); got != want {
+			t.Errorf("with %d files it took %d connections", files, got)
+		}
+	}
 }

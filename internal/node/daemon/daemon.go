@@ -19,6 +19,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/limit"
 	"kestrel/internal/node/backfill"
 	"kestrel/internal/node/parallel"
 	"kestrel/internal/node/relay"
@@ -174,6 +175,8 @@ type Role struct {
 	Relay *relay.Server
 	// Backfill serves history to those that may follow the node.
 	Backfill *backfill.Backfill
+	// Step is as in rpc.Config.
+	Step func() time.Duration
 	// Absent is optional, as in rpc.Config.
 	Absent func(ctx context.Context, transfer chain.Hash, before uint64) bool
 	// Explain returns attributes for a line in the log that says that the node is not current.
@@ -226,9 +229,9 @@ func (d *Daemon) Serve(ctx context.Context, role Role) error {
 	}
 	group.Go(func() error {
 		return rpc.Serve(ctx, s.Listener, rpc.Config{
-			Absent: role.Absent, Shed: role.Shed,
+			Absent: role.Absent, Shed: role.Shed, Step: role.Step,
 			Role: role.Name, Genesis: s.Genesis, Replica: d.Replica.Reader, Node: timed, Log: s.Log, Metrics: d.Metrics,
-			Limits: d.limits(fileLimit()), Access: s.Access, PrivateMetrics: s.MetricsListener != nil,
+			Limits: d.limits(limit.OpenFiles()), Access: s.Access, PrivateMetrics: s.MetricsListener != nil,
 			SubBlocks: role.SubBlocks, Kept: role.Kept, NextNonce: role.NextNonce, Consent: role.Consent, Voter: role.Voter, Reports: role.Reports, Checked: checked, Mount: mount, Now: s.Now,
 		})
 	})

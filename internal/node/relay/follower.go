@@ -18,6 +18,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/node/monitor"
 	"kestrel/internal/node/rpc"
 	"kestrel/internal/protocol/branch"
 	"kestrel/internal/protocol/fork"
@@ -84,7 +85,7 @@ type Follower struct {
 	upstream atomic.Pointer[uplink]
 	caughtUp atomic.Bool
 	saving   atomic.Bool
-	busy     stepTimer
+	busy     monitor.StepTimer
 	contacts *contacts
 	jumbo    jumboPolicy
 	// unstripedUntil is the time.Duration before which no link opens subflows.
@@ -165,7 +166,7 @@ func (f *Follower) Submit(payment *chain.Payment, reply func(api.Acceptance, *ap
 	switch upstream := f.upstream.Load(); {
 	case upstream == nil:
 		reply(api.Acceptance{}, errNoUpstream())
-	case f.busy.elapsed() > refuseAfter:
+	case f.busy.Elapsed() > refuseAfter:
 		reply(api.Acceptance{}, api.Refusef(api.CodeCutOff, "this read node is stuck, on its disk or for want of CPU"))
 	default:
 		upstream.submit(payment, reply)
@@ -211,14 +212,17 @@ func (f *Follower) Run(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		}
-		f.busy.begin()
+		f.busy.Begin()
 		first()
 		timer.Reset(f.step(ctx))
 		f.maintain(ctx)
-		f.busy.end()
+		f.busy.End()
 	}
 	return f.config.Store.Err()
 }
+
+// Step returns how long Run has been in its present step.
+func (f *Follower) Step() time.Duration { return f.busy.Elapsed() }
 
 // step lets the tree decide, and publishes the result.
 func (f *Follower) step(ctx context.Context) (again time.Duration) {

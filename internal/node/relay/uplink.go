@@ -142,7 +142,7 @@ func (u *uplink) run(ctx context.Context, f *Follower) {
 // sweep keeps the link's deadlines. It has a goroutine of its own, because the Follower's may be stuck, and the link's wait for that.
 func (d *downstream) sweep(ctx context.Context) {
 	for wait.For(ctx, expirySweep) {
-		if d.pending.Expire(); d.follower.busy.elapsed() > leaveAfter {
+		if d.pending.Expire(); d.follower.busy.Elapsed() > leaveAfter {
 			d.link.Close()
 		}
 	}

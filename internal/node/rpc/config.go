@@ -91,6 +91,8 @@ type Config struct {
 	Reports func() []api.Report
 	// Checked reports whether the node has read its history back.
 	Checked func() bool
+	// Step, unless it is nil, returns how long the node's main loop has been in its present step.
+	Step func() time.Duration
 	// Now is the node's wall clock. Without it, only the head says what time it is.
 	Now func() time.Time
 }

@@ -141,7 +141,7 @@ func (s *server) routes() http.Handler {
 	if !s.PrivateMetrics {
 		mux.Handle("/metrics", s.guarded(s.unlimited(MetricsHandler(s.Metrics)), false))
 	}
-	mux.HandleFunc("/livez", func(w http.ResponseWriter, _ *http.Request) { _, _ = fmt.Fprintln(w, "alive") })
+	mux.HandleFunc("/livez", s.serveLiveness)
 	mux.HandleFunc("/readyz", s.serveReadiness)
 	for path, handler := range s.Mount {
 		mux.Handle(path, s.guarded(handler, true))
@@ -167,19 +167,4 @@ func (s *server) routes() http.Handler {
 		defer s.running.leave()
 		mux.ServeHTTP(w, r)
 	})
-}
-
-func (s *server) serveReadiness(w http.ResponseWriter, _ *http.Request) {
-	switch health := s.Node.Health(); {
-	case health.Fork != 0:
-		http.Error(w, health.Reason, http.StatusServiceUnavailable)
-	case !health.CaughtUp:
-		http.Error(w, "catching up: "+health.Reason, http.StatusServiceUnavailable)
-	case health.Stale:
-		http.Error(w, "stale: "+health.Reason, http.StatusServiceUnavailable)
-	case s.hub.Stalled():
-		http.Error(w, "its subscriptions stand still", http.StatusServiceUnavailable)
-	default:
-		_, _ = fmt.Fprintln(w, "ready")
-	}
 }

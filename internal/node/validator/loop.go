@@ -32,6 +32,7 @@ func (n *node) loop(stop <-chan struct{}, disk *disk) error {
 		case <-n.done:
 			return nil
 		}
+		n.busy.Begin()
 		began, executed := n.steady(), n.currentView().Counts.Work
 		n.handle(first)
 		n.door.observe(&pace)
@@ -47,6 +48,7 @@ func (n *node) loop(stop <-chan struct{}, disk *disk) error {
 		now := n.steady()
 		pace.Add(now, now-began, int(n.currentView().Counts.Work-executed))
 		timer.Reset(wake - now)
+		n.busy.End()
 	}
 	return nil
 }

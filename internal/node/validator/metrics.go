@@ -22,6 +22,8 @@ func (n *node) register(registry *prometheus.Registry) {
 	}
 	gauge("live_peers", "Other validators that are in touch, both ways, and can vote now. It is 0 while this one cannot.",
 		func(v consensus.View) float64 { return float64(n.peers.latest().fellowVoters(v)) })
+	gauge("validators", "How many validators the chain has now.",
+		func(consensus.View) float64 { return float64(n.replica.Network().Members()) })
 	gauge("validator", "This validator's number, by which the others' logs and metrics name it.",
 		func(consensus.View) float64 { return float64(n.self) })
 	gauge("rejoin_witnesses_missing", "How many more validators this one must hear from before it may vote.",

@@ -277,6 +277,7 @@ func TestAValidatorWithoutASeatCountsNoPeers(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		n := newNetwork(t, 3)
 		n.expectPage(n.members[2].url+"/metrics", http.StatusOK, "\nkestrel_live_peers 2\n")
+		n.expectPage(n.members[2].url+"/metrics", http.StatusOK, "\nkestrel_validators 3\n")
 		n.changeValidators(0, chain.Edit{Kind: chain.RemoveValidator, Validator: 2})
 		n.expectPage(n.members[2].url+"/metrics", http.StatusOK, "\nkestrel_live_peers 0\n")
 		n.expectPage(n.members[0].url+"/metrics", http.StatusOK, "\nkestrel_live_peers 1\n")

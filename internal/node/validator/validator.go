@@ -19,6 +19,7 @@ import (
 	"kestrel/chain"
 	"kestrel/internal/node/backfill"
 	"kestrel/internal/node/daemon"
+	"kestrel/internal/node/monitor"
 	"kestrel/internal/node/parallel"
 	"kestrel/internal/node/relay"
 	"kestrel/internal/node/rpc"
@@ -120,6 +121,7 @@ type node struct {
 	standstill backfill.Standstill
 	peers      peerWatch
 	syncs      daemon.SyncTimer
+	busy       monitor.StepTimer
 }
 
 // Run runs a validator until the context ends, when it hands over its turn and
@@ -215,6 +217,7 @@ func (n *node) serve(stop context.Context) error {
 	group.Go(func() error {
 		return n.daemon.Serve(ctx, daemon.Role{
 			Name: api.RoleValidator, Node: n, Relay: n.relays, Backfill: n.backfill, Shed: n.shed, NextNonce: n.nextNonce, Consent: n.consent, Voter: n.voter, Reports: n.sealing.signedReports,
+			Step:    n.busy.Elapsed,
 			Explain: func() []any { return []any{"round", n.currentView().Term.Round()} },
 		})
 	})

@@ -1,14 +1,14 @@
 //go:build unix
 
-package daemon
+package limit
 
 import (
 	"math"
 	"syscall"
 )
 
-// fileLimit returns how many files the process may have open.
-func fileLimit() uint64 {
+// OpenFiles returns how many files the process may have open.
+func OpenFiles() uint64 {
 	var limit syscall.Rlimit
 	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil {
 		return math.MaxUint64

@@ -1,0 +1,34 @@
+package httpapi
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"kestrel/api"
+	"kestrel/internal/index/database"
+)
+
+// trialPatience is how long readiness waits for its query. Probes seldom wait longer for their answer.
+const trialPatience = 3 * time.Second
+
+// readiness says whether the index is current, and can answer a query. The follower has connections of its own, so the one does not show the other.
+type readiness struct {
+	Config
+	// trials makes one query serve all who ask meanwhile, since anybody may.
+	trials singleflight.Group
+}
+
+func (c *readiness) check(r *http.Request) (any, error) {
+	if health := c.Follower.Health(); health.Stale {
+		return nil, failure(api.IndexBehind, "the index is not current. %s", grantOf(r.Context()).problem(health))
+	}
+	answer, err, _ := c.trials.Do("", func() (any, error) {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), trialPatience)
+		defer cancel()
+		return "ok", c.DB.View(ctx, func(context.Context, *database.View) error { return nil })
+	})
+	return answer, err
+}
