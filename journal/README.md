@@ -172,6 +172,8 @@ Bugs have [a journal of their own](bugs/README.md).
 | [hedging](hedging.md) | Clients that hedge, and leave silent nodes early. |
 | [first-tap](first-tap.md) | A node answers a new client's first calls before they arrive, and a payment can go with the upgrade. |
 | [taps](taps.md) | Every aim for a tap, measured with both libraries; the price of a proof; faster heartbeats. |
+| [waiting-for-the-silent](waiting-for-the-silent.md) | Logs drop lines, dials overlap, and probes try the work that they stand for. |
+| [slow-subscribers](slow-subscribers.md) | The node marks events that wait to leave its host, and the libraries mark all that are two seconds old. |
 | [silent-nodes](silent-nodes.md) | Racing dials, and a watchdog for tills and quiet subscriptions. |
 | [multiplied-sends](multiplied-sends.md) | A client waits out a short halt, and leaves a node at its first refusal. A lane that returns numbers afresh. |
 | [recorded-cases](recorded-cases.md) | One set of cases for four copies of the client, the Go client in the load, and readable tests in place of the simulator's seed numbers. |
