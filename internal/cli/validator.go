@@ -31,7 +31,9 @@ type validatorCommand struct {
 	// Set them together with Archives, which makes pruning wait for another copy: journal/archives.md.
 	Retain       time.Duration `default:"0" help:"How much history to keep; 0 keeps all."`
 	RetainBodies time.Duration `default:"0" help:"How long to keep the signed payments, which are three quarters of the history; 0 keeps them as long as their receipts."`
-	Archives     []string      `placeholder:"URL" help:"Archive nodes to ask for history that the other validators lack. With any, only what one of them holds is pruned."`
+	Archives     []string      `placeholder:"URL" help:"Archive nodes to ask for history that the other validators lack. Only what they hold is pruned."`
+	// PruneCopies below 2 lets a network with one archive, or none, bound its disks. One damaged disk can then lose history: journal/two-copies.md.
+	PruneCopies  uint8         `default:"2" placeholder:"N" help:"Prune only what the archives hold so many copies of; one with a bucket counts twice. With 0 and no archives, prune by age alone (default: ${default})."`
 	RuntimeDir   string        `placeholder:"DIR" help:"A folder in the host's memory, which outlives the process but not a reboot. It lets a restart prove that its disk is current, and must be in no backup (default on Linux: /dev/shm/kestrel-UID)."`
 	RecordDir    string        `placeholder:"DIR" help:"Where to note how far the validator has locked and pledged, so that the chain is never resumed from less. It must lie outside the data folder, outlive it, and never be restored with it (default: the key's folder)."`
 	ClockDrift   uint32        `placeholder:"PPM" help:"How fast chain time may drift towards the wall clocks, in parts per million, up to 50000. The chain uses the highest that a majority sets. Raise it only to mend a wrong chain time (default: 500)."`
@@ -76,7 +78,7 @@ func (c *validatorCommand) Run(ctx context.Context) error {
 		return validator.Run(ctx, validator.Config{
 			Settings: s, Key: key, Join: c.Join, NextKey: nextKey(keyfile.Next(c.Key), s.Log), PeerListen: c.PeerListen, Peers: c.Peers, RuntimeDir: cmp.Or(c.RuntimeDir, validator.DefaultRuntimeDir()),
 			RecordPrefix: filepath.Join(recordDir, filepath.Base(c.Key)), ClockDrift: chaintime.PPM(c.ClockDrift), MaxClockJump: c.MaxClockJump,
-			Archives: c.Archives, ArchiveCredentials: credentials, MayBegin: func() error { return s.Genesis.CheckBeginning(c.Genesis) },
+			Archives: c.Archives, PruneCopies: int(c.PruneCopies), ArchiveCredentials: credentials, MayBegin: func() error { return s.Genesis.CheckBeginning(c.Genesis) },
 		})
 	})
 }

@@ -18,7 +18,7 @@ What is found is verified like a seed's answer, so the search can only fail to f
 An independent test found two faults in the first version. It needed the block above, so it found nothing under a hole: it now also probes for signed headers by their seqs.
 And it took a found sub-block whose signature was damaged, which spoilt the answer with the blocks around it: it now checks that signature.
 
-**What is left.** Up to about a megabyte of rows that a crash kept from moving to a volume lie in the table itself, and are lost with it, as `TestKnownIssueALostTableCostsTheBlocksFromBeforeACrash` shows.
+**What is left.** Up to about a megabyte of rows that a crash kept from moving to a volume lie in the table itself, and are lost with it. So validators now [prune only what has two other copies](../two-copies.md), and such an archive fetches those rows again.
 The search finds no receipts whose signed payments are pruned or damaged, and looks only 128 MiB to each side, or 16 MiB under a hole.
 
 **Cost.** None on a payment's path. Without a sound database, each partial block that has no certificate costs a search through 2 MiB.

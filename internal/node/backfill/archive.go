@@ -76,6 +76,10 @@ func (b *Backfill) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			return
 		}
 	}
+	wantsCopies := len(body) > 0 && body[0] == kindWantCopies
+	if wantsCopies {
+		body[0] = kindWantHeld
+	}
 	read, malformed := b.parse(body)
 	if err := errors.Join(err, malformed); err != nil {
 		http.Error(w, err.Error(), http.StatusBadRequest)
@@ -110,6 +114,8 @@ func (b *Backfill) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			if answer = b.confirmHeld(ctx, body, answer); answer == nil {
 				http.Error(w, "this node cannot write its history to its disk, or read it back", http.StatusServiceUnavailable)
 				return
+			} else if wantsCopies {
+				answer = b.signHeld(answer)
 			}
 		}
 		_, _ = w.Write(answer) // The archive asks again.

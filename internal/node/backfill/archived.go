@@ -15,11 +15,13 @@ import (
 	"kestrel/internal/wait"
 )
 
-// A validator that names archives prunes only what one of them holds. It asks at Path, and the seqs are those of a replica.Archived.
+// A validator prunes only what its archives hold enough copies of. It asks at Path, and the seqs are those of a replica.Archived.
 //
-//	want held  = kind ‖ seq of blocks u64 ‖ seq of sub-blocks u64
-//	its answer = the same, with each seq moved past what is held ‖ the hash of the partial block before the first seq
-const kindWantHeld = 0xce
+//	want copies = kind ‖ seq of blocks u64 ‖ seq of sub-blocks u64
+//	its answer  = kindWantHeld ‖ each seq moved past what is held ‖ the hash of the partial block before the first seq ‖ the archive's name ‖ u8 copies
+//
+// A validator of the previous release asks with kindWantHeld, and gets neither the name nor the copies.
+const kindWantCopies, kindWantHeld = 0xcb, 0xce
 
 const (
 	// archivedInterval is how often the archives are asked. Each time starts afresh, since one may have lost its disk.
@@ -114,14 +116,11 @@ func (b *Backfill) watchArchives(ctx context.Context, archives *seeds) {
 	})
 	for wait.For(ctx, archivedInterval) {
 		unheld := b.Replica.History.LastUnheld()
-		archived := b.Replica.History.SkipUnheld(replica.Archived{})
-		for _, url := range archives.urls {
-			archived = b.askHowFar(ctx, archives, url, archived)
-		}
-		check := replica.ArchiveCheck{Archived: archived, LastUnheld: max(unheld, b.Replica.History.LastUnheld()), Awaited: b.awaitedByPeers()}
+		check := replica.ArchiveCheck{Archived: b.askAll(ctx, archives), LastUnheld: max(unheld, b.Replica.History.LastUnheld()), Awaited: b.awaitedByPeers()}
 		if overdue := b.Replica.History.SetArchived(check); overdue > overdueBlocks && ctx.Err() == nil {
 			warning.Do(func() {
-				b.Log.Warn("not pruning, because no node in archives is known to hold those blocks; mend an archive, or take it out of that setting", "blocks_overdue", overdue)
+				b.Log.Warn("not pruning, because the nodes in archives are not known to hold enough copies of those blocks; mend, upgrade or add an archive, or give one a bucket, before the disk is full",
+					"blocks_overdue", overdue, "copies_needed", max(b.Copies, 1), "archives", len(archives.urls))
 			})
 		}
 		if unheld == unheldBefore && b.Replica.History.WantedForArchives(unheld) && ctx.Err() == nil {
@@ -153,37 +152,4 @@ func (b *Backfill) awaitedByPeers() replica.Awaited {
 		return replica.Awaited{}
 	}
 	return awaited
-}
-
-// askHowFar moves the seqs past what one archive holds, as far as pruning needs.
-func (b *Backfill) askHowFar(ctx context.Context, archives *seeds, url string, from replica.Archived) replica.Archived {
-	for range maxHeldQuestions {
-		held := b.askHeld(ctx, archives, url, from)
-		// An answer's hash shows only that the blocks before held.Blocks are ours, and sub-blocks may be pruned far ahead of those.
-		ofBodies := held
-		if held.Blocks == from.Blocks+readBackSpan && held.Bodies > held.Blocks {
-			ofBodies = b.askHeld(ctx, archives, url, replica.Archived{Blocks: from.Bodies, Bodies: from.Bodies})
-		}
-		moved := replica.Archived{Blocks: max(from.Blocks, held.Blocks), Bodies: max(from.Bodies, min(ofBodies.Bodies, ofBodies.Blocks))}
-		blocks, bodies := b.Replica.History.HoldsBack(moved)
-		needsMore := blocks && moved.Blocks == from.Blocks+readBackSpan || bodies && moved.Bodies == from.Bodies+readBackSpan
-		if from = b.Replica.History.SkipUnheld(moved); from == moved && !needsMore {
-			break
-		}
-	}
-	return from
-}
-
-// askHeld returns an archive's answer, or zeros. That is silent until it has synced, and no other can answer for it, so it gets all the time that a request may take.
-func (b *Backfill) askHeld(ctx context.Context, archives *seeds, url string, from replica.Archived) replica.Archived {
-	answer, _ := postWith(ctx, archives.client, archives.credentials, url, (&wantHeld{from}).encode(), transferPatience)
-	var held wantHeld
-	var hash chain.Hash
-	d := chain.NewDecoder(answer)
-	held.Read(d)
-	d.Fill(hash[:])
-	if ours, known := b.Replica.FinalHash(held.Blocks - 1); d.Finish() != nil || !known || ours != hash {
-		return replica.Archived{} // It may be on another chain.
-	}
-	return held.Archived
 }

@@ -39,6 +39,8 @@ type archiving struct {
 	network   *chaintest.Network
 	source    *chaintest.Node
 	validator string
+	// address, if not empty, is that of the nodes that start from now on.
+	address string
 	// withholds makes it give no history but the stream.
 	withholds atomic.Bool
 	// refusesAhead makes it refuse a request for a partial block that is yet to come, as the previous release does.
@@ -67,7 +69,7 @@ func newArchiving(t *testing.T) *archiving {
 func (a *archiving) startValidator(options replica.Options, archives ...string) {
 	t, log := a.T, slog.New(slog.DiscardHandler)
 	a.source = a.network.NewNode(options)
-	history, mux := backfill.New(backfill.Config{Store: a.source.Store, Replica: a.source.Reader, Host: idleHost{}, Seeds: archives, Net: a.net, Log: log}), http.NewServeMux()
+	history, mux := backfill.New(backfill.Config{Store: a.source.Store, Replica: a.source.Reader, Host: idleHost{}, Seeds: archives, Copies: 2, Net: a.net, Log: log}), http.NewServeMux()
 	mux.HandleFunc(backfill.Path, func(w http.ResponseWriter, r *http.Request) {
 		const kindWantAhead = 0xcc
 		body, _ := io.ReadAll(r.Body) // The handler refuses what is cut short.
@@ -107,6 +109,12 @@ func (a *archiving) store() bucket.Bucket {
 // start runs a read node until stop, which returns its error.
 func (a *archiving) start(data string, archive bool, seeds ...string) (url string, stop func() error) {
 	listener := a.net.Listener()
+	if a.address != "" {
+		check(a.T, listener.Close())
+		var err error
+		listener, err = a.net.Listen(a.address)
+		check(a.T, err)
+	}
 	ctx, cancel := context.WithCancel(a.Context())
 	stopped := make(chan error, 1)
 	go func() {

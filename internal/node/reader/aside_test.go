@@ -19,7 +19,6 @@ import (
 	"kestrel/client"
 	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/lab/disktest"
-	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/state/replica"
 	"kestrel/internal/state/store"
@@ -172,6 +171,11 @@ func TestADamagedTableCostsTheOnlyArchiveNoBlock(t *testing.T) {
 func aloneWithoutTables(t *testing.T, harm func(a *archiving, data string)) (a *archiving, url string) {
 	a = &archiving{T: t, net: memnet.New(), network: chaintest.NewNetwork(3, 2, 1000)}
 	a.startValidator(replica.Options{CheckpointEvery: 50, KeepBodies: true, Retain: 150})
+	return a, a.loseTables(harm)
+}
+
+func (a *archiving) loseTables(harm func(a *archiving, data string)) (url string) {
+	t := a.T
 	data, crashed := t.TempDir(), t.TempDir()
 	run := func(folder string, blocks int, beforeStop func()) {
 		a.grow(blocks)
@@ -192,7 +196,19 @@ func aloneWithoutTables(t *testing.T, harm func(a *archiving, data string)) (a *
 	url, stop := a.start(crashed, true, a.validator)
 	t.Cleanup(func() { check(t, stop()) })
 	time.Sleep(time.Minute)
-	return a, url
+	return url
+}
+
+func TestALostTableCostsTheOnlyArchiveNoBlockSinceValidatorsKeepThem(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		a := &archiving{T: t, net: memnet.New(), network: chaintest.NewNetwork(3, 2, 1000)}
+		a.address = a.net.Addresses(1)[0]
+		a.startValidator(replica.Options{CheckpointEvery: 50, KeepBodies: true, Retain: 150, AwaitArchives: true}, "http://"+a.address)
+		url := a.loseTables(func(*archiving, string) {})
+		if served := a.countServed(url, 150); served != 150 {
+			t.Errorf("it serves %d blocks of 150", served)
+		}
+	})
 }
 
 func TestALostTableHidesNoBlocksUnderAHole(t *testing.T) {
@@ -201,13 +217,6 @@ func TestALostTableHidesNoBlocksUnderAHole(t *testing.T) {
 		if served := a.countServed(url, 100); served != 100 {
 			t.Errorf("it serves %d blocks of 100", served)
 		}
-	})
-}
-
-func TestKnownIssueALostTableCostsTheBlocksFromBeforeACrash(t *testing.T) {
-	memnet.Test(t, func(t *testing.T) {
-		a, url := aloneWithoutTables(t, func(*archiving, string) {})
-		knownissue.Expect(t, "the rows that had not moved to a volume are lost", a.countServed(url, 150) < 150)
 	})
 }
 

@@ -18,7 +18,7 @@ const rereadingHold, rereadingPoll = 400 * time.Millisecond, 20 * time.Milliseco
 func (n *node) newBackfill() *backfill.Backfill {
 	return backfill.New(backfill.Config{
 		Store: n.store, Replica: n.replica, Host: n, Mesh: n, Seeds: n.Archives, Credentials: n.ArchiveCredentials, Net: n.Net, Log: n.Log,
-		Copied: n.noteCopied,
+		Copied: n.noteCopied, Copies: n.PruneCopies,
 	})
 }
 
@@ -74,4 +74,9 @@ func (n *node) Idle() bool {
 func (n *node) Mend(mend *replica.Mend) bool {
 	applied, _ := ask(context.Background(), &n.mailbox, func() (bool, error) { return n.core.Replica.Mend(mend), nil })
 	return applied
+}
+
+// awaitsArchives reports whether pruning waits for other copies.
+func (c *Config) awaitsArchives() bool {
+	return len(c.Archives) > 0 || c.PruneCopies > 0 && max(c.Retain, c.RetainBodies) > 0
 }

@@ -24,7 +24,7 @@ func (c *Config) noteCopied(copied bool) {
 // That majority has every block that this one helped to lock, and lets an empty disk rejoin.
 func (c *Config) isSpare(ctx context.Context) bool {
 	// An empty disk would not fetch what only this folder keeps for an archive, beyond the retention.
-	keepsMore := len(c.Archives) > 0 && max(c.Retain, c.RetainBodies) > 0
+	keepsMore := c.awaitsArchives() && max(c.Retain, c.RetainBodies) > 0
 	if !store.IsCopied(c.Data) && (keepsMore || !store.CanTakeBack(c.Data)) {
 		return false
 	}

@@ -83,3 +83,13 @@ func TestAValidatorCanBeRemovedInAChainsFirstSecond(t *testing.T) {
 		}
 	})
 }
+
+func TestWithoutArchivesAValidatorPrunesOnlyIfItNeedsNoCopies(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		n := newNetworkIn(t, t.TempDir(), 2, func(v int, config *Config) { config.Retain, config.PruneCopies = 5*time.Second, 2*v })
+		n.pay(0, 0)
+		time.Sleep(70 * time.Second) // Pruning waits for a checkpoint.
+		n.expectStatus(0, "has pruned", func(s api.Status) bool { return s.Oldest > 1 })
+		n.expectStatus(1, "has kept all", func(s api.Status) bool { return s.Oldest <= 1 })
+	})
+}

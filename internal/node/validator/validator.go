@@ -54,6 +54,8 @@ type Config struct {
 	// Archives are the URLs of archive nodes, which are asked for history that the other validators lack, and hold back pruning. They are optional.
 	Archives           []string
 	ArchiveCredentials socket.Credentials
+	// PruneCopies is as in backfill.Config.Copies. With 0 and no Archives, the validator prunes by age alone.
+	PruneCopies int
 	// ClockDrift and MaxClockJump are optional, as in chaintime.Config.
 	ClockDrift   chaintime.PPM
 	MaxClockJump time.Duration
@@ -144,7 +146,10 @@ func Run(ctx context.Context, config Config) error {
 	defer n.marker.close()
 	// The phase has the validators save their checkpoints one at a time.
 	options := replica.Options{KeepBodies: true, KeepLedgers: true, CheckpointEvery: checkpointEvery, CheckpointPhase: checkpointPhase(network, config.Key.Public())}
-	options.AwaitArchives = len(config.Archives) > 0
+	options.AwaitArchives = config.awaitsArchives()
+	if options.AwaitArchives && len(config.Archives) == 0 {
+		config.Log.Warn("not pruning, since without archives this may be the last copy of the history; name some, or set prune-copies = 0")
+	}
 	if _, err := daemon.Open(config.Settings, options, n.load); err != nil {
 		return err
 	}

@@ -85,7 +85,7 @@ func checkAwaiting(s *store.Store, o Options, confirmed uint64) error {
 		return nil
 	}
 	return fmt.Errorf("%w: it keeps history until an archive holds it, and without archives these settings would delete all but the last %v. Nothing was changed. "+
-		"Name the archives again, or to prune whether or not a copy exists, add confirm-retain = \"%[2]v\"", ErrPurpose, time.Duration(keeps)*chain.SlotDuration)
+		"Name the archives again, raise prune-copies, or to prune whether or not a copy exists, add confirm-retain = \"%[2]v\"", ErrPurpose, time.Duration(keeps)*chain.SlotDuration)
 }
 
 func describeRetention(blocks uint64) string {
