@@ -28,6 +28,7 @@ type benchCommand struct {
 	Bursts          scenario.Bursts       `placeholder:"2500/1s" help:"Send half of the built-in mix through one lane, and so many purchases at once in each period."`
 	AccountUsage    scenario.AccountUsage `embed:""`
 	Uneven          scenario.Unevenness   `placeholder:"SHARE" help:"Pause each validator for a changing share of its time, up to this one, such as 0.8."`
+	AnchorSync      time.Duration         `placeholder:"DURATION" help:"Add this to each sync of a validator's anchor, as a slow volume would."`
 	EthShare        float64               `help:"The share of purchases, from 0 to 1, that are sent as Ethereum transfers."`
 	P256Percent     int                   `name:"p256-percent" placeholder:"N" help:"Let so many percent of the payers sign with P-256."`
 	Clients         load.Clients          `default:"plain" enum:"plain,shipped" help:"plain wallets and shops have fixed timeouts; shipped ones retry, hedge and move as the Go client does."`
@@ -55,7 +56,7 @@ func (c *benchCommand) Run(ctx context.Context) error {
 	}
 	config := bench.Config{
 		Scenario: scenario.Scenario{
-			P256Percent: c.P256Percent, AccountUsage: c.AccountUsage,
+			P256Percent: c.P256Percent, AccountUsage: c.AccountUsage, AnchorSync: scenario.Duration(c.AnchorSync),
 			Validators: shape.Validators, Readers: shape.Readers, Accounts: shape.Accounts, Balance: uint64(shape.Balance),
 			LaterAccounts: shape.LaterAccounts, Map: shape.Map, Rate: c.Rate, Duration: scenario.Duration(c.Duration), Bursts: c.Bursts, Mix: c.Mix, BusyShop: c.BusyShop, Uneven: c.Uneven,
 		},

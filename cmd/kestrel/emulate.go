@@ -4,6 +4,7 @@ import (
 	"net"
 	"time"
 
+	"kestrel/internal/lab/disktest"
 	"kestrel/internal/lab/netem"
 	"kestrel/internal/node/daemon"
 	"kestrel/internal/transport"
@@ -14,10 +15,16 @@ type emulationFlags struct {
 	Emulate        string        `placeholder:"FILE" and:"emulate" help:"Join a devnet's emulated network."`
 	EmulateAs      string        `placeholder:"NAME" and:"emulate" help:"This node's name there, such as v3 or r17."`
 	MarkerLifetime time.Duration `hidden:"" help:"For tests: replaces the 15 minutes for which a marker lasts. All validators need the same."`
+	AnchorAnywhere bool          `hidden:"" help:"For devnets: lets the anchor share a file system with the data and the key."`
+	AnchorDelay    time.Duration `hidden:"" help:"For benchmarks: adds this to each sync of the anchor."`
+	HoldUnsynced   bool          `hidden:"" help:"For tests: keeps what the database has not synced in this process, so that a kill loses it as a power cut would."`
 }
 
 // Apply implements cli.NodePlugin.
 func (f *emulationFlags) Apply(s *daemon.Settings, api net.Listener) (net.Listener, error) {
+	if s.AnchorAnywhere, s.AnchorDelay = f.AnchorAnywhere, f.AnchorDelay; f.HoldUnsynced {
+		disktest.HoldUnsynced()
+	}
 	if s.MarkerLifetime = f.MarkerLifetime; f.Emulate == "" {
 		return api, nil
 	}

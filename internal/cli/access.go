@@ -98,9 +98,14 @@ func checkOpenness(listen, accessFile string, openTo []string) error {
 	case len(openTo) > 0:
 		return errors.New("--open-to needs --access")
 	}
-	host, _, err := net.SplitHostPort(listen)
-	if err != nil || strings.EqualFold(host, "localhost") || net.ParseIP(host).IsLoopback() {
+	if onLoopback(listen) {
 		return checkAddresses("--listen", listen)
 	}
 	return fmt.Errorf("--listen %s would show every account to other hosts: set --access, or else --open-to everyone", listen)
+}
+
+// onLoopback reports whether no other host can reach an address. A malformed one reaches nobody.
+func onLoopback(address string) bool {
+	host, _, err := net.SplitHostPort(address)
+	return err != nil || strings.EqualFold(host, "localhost") || net.ParseIP(host).IsLoopback()
 }

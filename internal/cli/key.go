@@ -5,13 +5,16 @@ import (
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 
 	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/internal/hsm"
+	"kestrel/internal/node/anchor"
 	"kestrel/internal/state/keyfile"
 )
 
@@ -36,10 +39,14 @@ type keyShowCommand struct {
 
 type keyNewCommand struct {
 	keyShowCommand
-	P256 bool `name:"p256" help:"Make a P-256 key, in PEM. It can sign payments, but not acts or blocks."`
+	P256   bool   `name:"p256" help:"Make a P-256 key, in PEM. It can sign payments, but not acts or blocks."`
+	Anchor string `placeholder:"DIR" help:"For a validator's first key: also make its anchor, in a folder on a volume of its own."`
 }
 
 func (k *keyNewCommand) Run(out io.Writer) error {
+	if k.Anchor != "" && (k.P256 || hsm.IsURI(k.File)) {
+		return errors.New("--anchor is for a validator's key, which is an Ed25519 key in a file")
+	}
 	if hsm.IsURI(k.File) {
 		return k.runInHSM(out)
 	}
@@ -72,7 +79,20 @@ func (k *keyNewCommand) save() error {
 	}
 	var seed [32]byte
 	_, _ = rand.Read(seed[:]) // It never fails.
-	return keyfile.Save(k.File, chain.NewKey(seed))
+	key := chain.NewKey(seed)
+	if k.Anchor == "" {
+		return keyfile.Save(k.File, key)
+	}
+	if err := checkAnchorPlace(k.Anchor, k.File); err != nil {
+		return err
+	}
+	if err := keyfile.Save(k.File, key); err != nil {
+		return err
+	}
+	if err := anchor.Create(k.Anchor, key.Public(), true); err != nil {
+		return errors.Join(err, os.Remove(k.File))
+	}
+	return nil
 }
 
 func (k *keyShowCommand) Run(out io.Writer) error {

@@ -58,7 +58,8 @@ type OperatorCommands struct {
 	Token      tokenCommand      `cmd:"" group:"Operators" help:"Make a token or a login, for nodes and indexes that keep accounts private."`
 	Validator  validatorCommand  `cmd:"" group:"Operators" help:"Run a validator."`
 	Reader     readerCommand     `cmd:"" group:"Operators" help:"Run a read node."`
-	Resume     resumeCommand     `cmd:"" group:"Operators" help:"Begin a new chain, or resume one after most validators' hosts have rebooted."`
+	Resume     resumeCommand     `cmd:"" group:"Operators" help:"Begin a new chain, or resume one whose validators cannot prove their disks."`
+	Anchor     anchorCommand     `cmd:"" group:"Operators" help:"Make or show the anchor by which a validator proves its disk."`
 	Disk       diskCommand       `cmd:"" group:"Operators" help:"Say that a validator's disk is no longer current."`
 	Compare    compareCommand    `cmd:"" group:"Operators" help:"Show how far each node's chain goes, and which side of a fork it is on."`
 	Evidence   evidenceCommand   `cmd:"" group:"Operators" help:"Collect or check the proof that validators have signed for two chains."`

@@ -22,7 +22,7 @@ type resumeCommand struct {
 }
 
 func (*resumeCommand) Help() string {
-	return "After a reboot a validator cannot tell its disk from an old copy. If most are in that state, the chain waits until all validators are in touch, " +
+	return "After a reboot a validator without an anchor cannot tell its disk from an old copy. If most are in that state, the chain waits until all validators are in touch, " +
 		"and for this command. It then goes on from the longest log, and its validators cannot be changed for 15 minutes. " +
 		"Take the epoch from the operators' own record, never from a node, and never run this at boot: disks of an earlier epoch would carry that on as a second chain."
 }

@@ -33,11 +33,15 @@ type validatorCommand struct {
 	RetainBodies time.Duration `default:"0" help:"How long to keep the signed payments, which are three quarters of the history; 0 keeps them as long as their receipts."`
 	Archives     []string      `placeholder:"URL" help:"Archive nodes to ask for history that the other validators lack. Only what they hold is pruned."`
 	// PruneCopies below 2 lets a network with one archive, or none, bound its disks. One damaged disk can then lose history: journal/two-copies.md.
-	PruneCopies  uint8         `default:"2" placeholder:"N" help:"Prune only what the archives hold so many copies of; one with a bucket counts twice. With 0 and no archives, prune by age alone (default: ${default})."`
-	RuntimeDir   string        `placeholder:"DIR" help:"A folder in the host's memory, which outlives the process but not a reboot. It lets a restart prove that its disk is current, and must be in no backup (default on Linux: /dev/shm/kestrel-UID)."`
-	RecordDir    string        `placeholder:"DIR" help:"Where to note how far the validator has locked and pledged, so that the chain is never resumed from less. It must lie outside the data folder, outlive it, and never be restored with it (default: the key's folder)."`
-	ClockDrift   uint32        `placeholder:"PPM" help:"How fast chain time may drift towards the wall clocks, in parts per million, up to 50000. The chain uses the highest that a majority sets. Raise it only to mend a wrong chain time (default: 500)."`
-	MaxClockJump time.Duration `placeholder:"DURATION" help:"How far beyond its last block the chain may resume, when all validators have stopped and only the wall clocks can tell the time (default: 24h)."`
+	PruneCopies uint8  `default:"2" placeholder:"N" help:"Prune only what the archives hold so many copies of; one with a bucket counts twice. With 0 and no archives, prune by age alone (default: ${default})."`
+	Anchor      string `placeholder:"DIR" help:"The validator's anchor, on a volume that is in no image or backup, and moves with the key. With anchors, a majority goes on by itself after a power cut."`
+	// AllowNoAnchor lets a host with one disk run a new validator. It is off because the chain then waits for an operator after a power cut.
+	// Set it only where no second volume can be had: journal/anchors.md.
+	AllowNoAnchor bool          `env:"KESTREL_ALLOW_NO_ANCHOR" help:"Run without an anchor, although this validator is new and listens beyond the loopback, or has had one."`
+	RuntimeDir    string        `placeholder:"DIR" help:"A folder in the host's memory, which outlives the process but not a reboot. It lets a restart prove that its disk is current, and must be in no backup (default on Linux: /dev/shm/kestrel-UID)."`
+	RecordDir     string        `placeholder:"DIR" help:"Where a validator without an anchor notes how far it has locked and pledged, so that the chain is never resumed from less. It must lie outside the data folder, outlive it, and never be restored with it (default: the key's folder)."`
+	ClockDrift    uint32        `placeholder:"PPM" help:"How fast chain time may drift towards the wall clocks, in parts per million, up to 50000. The chain uses the highest that a majority sets. Raise it only to mend a wrong chain time (default: 500)."`
+	MaxClockJump  time.Duration `placeholder:"DURATION" help:"How far beyond its last block the chain may resume, when all validators have stopped and only the wall clocks can tell the time (default: 24h)."`
 	trustFlags
 	nodeFlags
 }
@@ -70,7 +74,7 @@ func (c *validatorCommand) Run(ctx context.Context) error {
 	if err := errors.Join(checkOutside("--record-dir", recordDir, c.Data), checkOutside("--runtime-dir", cmp.Or(c.RuntimeDir, validator.DefaultRuntimeDir()), c.Data)); err != nil {
 		return exitError{err, exitSettings}
 	}
-	if err := checkWritable(recordDir); err != nil {
+	if err := checkWritable(recordDir); err != nil && c.Anchor == "" {
 		return exitError{fmt.Errorf("this validator cannot note how far it has locked, so set --record-dir to a lasting folder that it can write: %w", err), exitSettings}
 	}
 	return c.run(ctx, c.Retain, func(ctx context.Context, s daemon.Settings) error {
@@ -78,6 +82,7 @@ func (c *validatorCommand) Run(ctx context.Context) error {
 		return validator.Run(ctx, validator.Config{
 			Settings: s, Key: key, Join: c.Join, NextKey: nextKey(keyfile.Next(c.Key), s.Log), PeerListen: c.PeerListen, Peers: c.Peers, RuntimeDir: cmp.Or(c.RuntimeDir, validator.DefaultRuntimeDir()),
 			RecordPrefix: filepath.Join(recordDir, filepath.Base(c.Key)), ClockDrift: chaintime.PPM(c.ClockDrift), MaxClockJump: c.MaxClockJump,
+			Anchor: c.Anchor, KeyFile: c.Key, AllowNoAnchor: c.AllowNoAnchor, Exposed: !onLoopback(c.Listen) || !onLoopback(c.PeerListen),
 			Archives: c.Archives, PruneCopies: int(c.PruneCopies), ArchiveCredentials: credentials, MayBegin: func() error { return s.Genesis.CheckBeginning(c.Genesis) },
 		})
 	})

@@ -20,3 +20,11 @@ func TestAValidatorKeepsNoRecordAndNoMarkerInItsDataFolder(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestNoAnchorIsMadeOnTheKeysFileSystem(t *testing.T) {
+	o := newOperator(t)
+	o.expect("key new new.key --anchor volume", "would share a file system")
+	if _, err := os.Stat("new.key"); err == nil {
+		t.Error("the key was made without its anchor")
+	}
+}

@@ -104,6 +104,7 @@ func (r *run) shape() devnet.Config {
 		Validators: s.Validators, Readers: s.Readers, Accounts: s.Accounts, LaterAccounts: s.LaterAccounts, Balance: chain.Amount(s.Balance),
 		EthereumAccounts: r.ethereumAccounts, Map: s.Map, Dir: r.Dir, Program: r.Program,
 		SecureReaders: r.Tills+r.TillStorm > 0, ReaderCores: r.ReaderCores, PeakRate: s.PeakRate(),
+		AnchorSync: time.Duration(s.AnchorSync), LoseUnsynced: s.LoseUnsynced,
 	}
 }
 

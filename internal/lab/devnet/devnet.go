@@ -17,6 +17,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"kestrel/api"
 	"kestrel/chain"
@@ -61,6 +62,9 @@ type Config struct {
 	FirstPort int
 	// Program is the kestrel executable; by default, this one.
 	Program string
+	// AnchorSync is added to each sync of a validator's anchor. LoseUnsynced makes a validator that is killed lose what it has not synced.
+	AnchorSync   time.Duration
+	LoseUnsynced bool
 	// Share, if set, leaves most of the nodes to other hosts.
 	Share *Share
 }
@@ -103,8 +107,8 @@ type Network struct {
 	stop      func() error
 	// operating is held for a change of the validators.
 	operating sync.Mutex
-	// lostProofs says that a node has lost its disk or its marker.
-	lostProofs atomic.Bool
+	// lostDisks says that a node has lost its disk.
+	lostDisks atomic.Bool
 	// attendants are the calls of attend, which end with running.
 	attendants sync.WaitGroup
 	running    context.Context
@@ -236,6 +240,9 @@ func (n *Network) layOut() error {
 			"--key", n.folder.validatorKey(i), "--join", "--runtime-dir", node.runtimeDir, "--peer-listen", listenOn(peers[i]), "--peers", commas(peers),
 			"--max-clock-jump", chaintime.NoJumpLimit.String()) // a devnet may lie idle for weeks
 		n.Validators = append(n.Validators, node)
+	}
+	if err := each(n.OnlyHere(n.Validators), n.giveAnchor); err != nil {
+		return err
 	}
 	for i := range readers {
 		n.Readers = append(n.Readers, n.newNode(api.RoleReader, i, public[validators+i]))

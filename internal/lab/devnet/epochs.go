@@ -11,6 +11,7 @@ import (
 
 	"kestrel/chain"
 	"kestrel/client"
+	"kestrel/internal/node/anchor"
 	"kestrel/internal/state/keyfile"
 	"kestrel/internal/wait"
 )
@@ -37,10 +38,7 @@ func (n *Network) Rekey(nodes ...*Node) error {
 		if err != nil {
 			return err
 		}
-		return each(nodes, func(node *Node) error {
-			path := n.folder.validatorKey(node.Index)
-			return os.Rename(keyfile.Next(path), path)
-		})
+		return each(nodes, n.retireKey)
 	})
 }
 
@@ -69,7 +67,10 @@ func (n *Network) replace(ctx context.Context, c *client.Client, node *Node) err
 	if err := eachLocked([]*Node{node}, func(node *Node) error {
 		node.end(syscall.SIGTERM)
 		path := n.folder.validatorKey(node.Index)
-		if err := errors.Join(os.RemoveAll(node.data), os.RemoveAll(node.runtimeDir), os.Remove(path), keyfile.Save(path, key)); err != nil {
+		if err := errors.Join(os.RemoveAll(node.data), os.RemoveAll(node.runtimeDir), os.RemoveAll(n.anchorOf(node)), os.Remove(path), keyfile.Save(path, key)); err != nil {
+			return err
+		}
+		if err := anchor.Create(n.anchorOf(node), key.Public(), true); err != nil {
 			return err
 		}
 		node.arguments[slices.Index(node.arguments, "--peer-listen")+1] = addresses[0]

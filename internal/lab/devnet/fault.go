@@ -21,9 +21,8 @@ func (n *Network) Kill(nodes ...*Node) error {
 }
 
 // Reboot is Kill, and then empties the nodes' runtime folders, which a real host keeps in memory.
-// Writes that were not yet synced survive it, since they are in this machine's cache.
+// Without Config.LoseUnsynced, writes that were not yet synced survive it, since they are in this machine's cache.
 func (n *Network) Reboot(nodes ...*Node) error {
-	n.lostProofs.Store(true)
 	return eachLocked(nodes, func(node *Node) error {
 		if node.kill(); node.runtimeDir == "" {
 			return nil
@@ -34,7 +33,7 @@ func (n *Network) Reboot(nodes ...*Node) error {
 
 // Wipe is Kill, and then empties the nodes' disks.
 func (n *Network) Wipe(nodes ...*Node) error {
-	n.lostProofs.Store(true)
+	n.lostDisks.Store(true)
 	return eachLocked(nodes, func(node *Node) error {
 		node.kill()
 		return os.RemoveAll(node.data)
@@ -43,7 +42,7 @@ func (n *Network) Wipe(nodes ...*Node) error {
 
 // Rewind is Kill, and then gives the nodes the disks that Remember copied.
 func (n *Network) Rewind(nodes ...*Node) error {
-	n.lostProofs.Store(true)
+	n.lostDisks.Store(true)
 	return eachLocked(nodes, func(node *Node) error {
 		if _, err := os.Stat(node.oldData()); err != nil {
 			return errors.New("there is no old disk to return to")
@@ -54,13 +53,13 @@ func (n *Network) Rewind(nodes ...*Node) error {
 }
 
 // Restart undoes a Kill, Reboot, Wipe or Rewind. It does not wait until the nodes are ready.
-// If they need an order for a cold start, they get it, but not after short kills alone: those must need none.
+// If they need an order for a cold start, they get it, but not after kills and reboots alone: those must need none.
 func (n *Network) Restart(nodes ...*Node) error {
 	return eachLocked(nodes, func(node *Node) error {
 		if node.kills = max(node.kills-1, 0); node.kills > 0 {
 			return nil
 		}
-		if node.Role == api.RoleValidator && (n.lostProofs.Load() || time.Since(node.killedAt) > n.Genesis.Network.Protocol.Rules().MarkerLifetime/2) {
+		if node.Role == api.RoleValidator && n.lostDisks.Load() {
 			n.attendants.Go(func() { n.attend(n.running, node, false) })
 		}
 		return node.launch()
@@ -189,9 +188,7 @@ func eachLocked(nodes []*Node, act func(*Node) error) error {
 }
 
 func (n *Node) kill() {
-	if n.kills++; n.kills == 1 {
-		n.killedAt = time.Now()
-	}
+	n.kills++
 	n.end(syscall.SIGKILL)
 }
 

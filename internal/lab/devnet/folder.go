@@ -31,7 +31,7 @@ const (
 )
 
 // A folder holds a network's genesis/, keys/, logs/, each node's disk under data/,
-// and each validator's runtime folder under run/.
+// and each validator's runtime folder under run/, and its anchor under anchors/.
 type folder struct {
 	path      string
 	temporary bool

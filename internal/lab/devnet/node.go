@@ -48,7 +48,6 @@ type Node struct {
 	process *process // nil while the node is killed
 	// Faults may overlap, so each kind is counted, and ends when the last has been undone.
 	kills, pauses int
-	killedAt      time.Time
 	retired       bool
 	spent         Usage // by its earlier processes
 }

@@ -60,7 +60,7 @@ func newHosts(t *testing.T, clone string, names ...string) (hosts []*host, roots
 		h := &host{t: t, name: name, dir: t.TempDir(), clone: clone, url: "https://" + addresses[4*i], debug: addresses[4*i+2], metrics: addresses[4*i+3]}
 		h.move = strings.NewReplacer(append([]string{
 			"0.0.0.0:7400", addresses[4*i], "0.0.0.0:7500", addresses[4*i+1], "127.0.0.1:6060", h.debug, "127.0.0.1:9740", h.metrics, "192.0.2.0/24", "127.0.0.0/8",
-			"/mnt/offline", h.dir, "/etc/kestrel", h.dir + "/etc", "/var/lib/kestrel", h.dir, "/run/kestrel", h.dir + "/run", "/usr/local/bin", filepath.Dir(program),
+			"/mnt/offline", h.dir, "/mnt/anchor", otherVolume(t), "/etc/kestrel", h.dir + "/etc", "/var/lib/kestrel", h.dir, "/run/kestrel", h.dir + "/run", "/usr/local/bin", filepath.Dir(program),
 			"deploy/", h.dir + "/", "$(hostname):7400", addresses[4*i], "$(hostname)", name,
 		}, known...)...)
 		if err := os.Mkdir(h.dir+"/etc", 0o700); err != nil {
@@ -78,6 +78,16 @@ func newHosts(t *testing.T, clone string, names ...string) (hosts []*host, roots
 	roots = x509.NewCertPool()
 	roots.AppendCertsFromPEM([]byte(certificate))
 	return hosts, roots
+}
+
+// otherVolume returns an empty folder on another file system than the test's own.
+func otherVolume(t *testing.T) string {
+	dir, err := os.MkdirTemp("/dev/shm", "kestrel-anchor-")
+	if err != nil {
+		t.Skip("an anchor needs a second file system:", err)
+	}
+	t.Cleanup(func() { _ = os.RemoveAll(dir) })
+	return dir
 }
 
 func selfSigned() (certificate, key string) {

@@ -9,9 +9,18 @@ import (
 func resumeAfterPowerCut(t *testing.T, book *runbook, validators []*host, reader *host) {
 	const step = "Resume the chain"
 	epoch := strings.TrimSpace(validators[0].run(book.steps[variables] + `until kestrel status --json --node "$SELF" > status.json; do sleep 0.2; done; jq '.epoch // 0' status.json`))
-	for _, h := range validators {
-		h.run("systemctl stop kestrel@validator; rm -r /run/kestrel")
+	cutPower := func() {
+		for _, h := range validators {
+			h.run("systemctl stop kestrel@validator; rm -r /run/kestrel")
+		}
 	}
+	cutPower()
+	for _, h := range validators {
+		h.start("validator")
+	}
+	book.follow("Wait for the network", reader)
+	cutPower()
+	book.follow("Replace a lost anchor", validators...)
 	validators[3].run("rm -r /var/lib/kestrel/validator")
 	for _, h := range validators {
 		h.start("validator")

@@ -39,7 +39,7 @@ func readRunbook() *runbook {
 	r := &runbook{steps: map[string]string{}, followed: map[string]bool{variables: true, switchStep: true}}
 	r.steps["Assemble the genesis"] = "BEGIN_BY=" + time.Now().AddDate(0, 0, 3).Format(time.DateOnly) + "\n"
 	heading, pages := "", ""
-	for _, page := range []string{"docs/install.md", "docs/operating.md", "docs/recovery.md", "docs/history.md"} {
+	for _, page := range []string{"docs/install.md", "docs/operating.md", "docs/recovery.md", "docs/history.md", "docs/anchors.md"} {
 		pages += repositoryFile(page)
 	}
 	for _, match := range regexp.MustCompile("(?m)^#+ (.*)$|^```sh\n([^`]*)^```").FindAllStringSubmatch(pages, -1) {
@@ -84,6 +84,7 @@ func TestRunbook(t *testing.T) {
 		t.Fatalf("the hosts disagree on the genesis: %q", printed)
 	}
 	book.follow("Make the first tokens", reader)
+	validators[2].run("sed -i /^anchor/d deploy/validator.toml; rm /mnt/anchor/anchor")
 	book.follow("Start the validators", validators...)
 	book.follow("Begin the chain", validators[0])
 	book.follow("Start a read node", reader)
@@ -91,6 +92,7 @@ func TestRunbook(t *testing.T) {
 
 	stopPaying := keepPaying(t, hosts, trust, payer, shop)
 	manageMoney(t, book, validators, reader)
+	book.follow("Adopt an anchor", validators[2])
 	book.follow("Restart a validator", validators...)
 	book.follow("Restart a read node", reader)
 	book.follow("Replace a disk", validators[1])

@@ -29,6 +29,10 @@ type Scenario struct {
 	Map *geo.Map `json:"-"`
 	// Uneven makes the validators' hosts differ in speed, and slow down now and then.
 	Uneven Unevenness `json:"uneven,omitempty"`
+	// AnchorSync is added to each sync of a validator's anchor.
+	AnchorSync Duration `json:"anchor_sync,omitempty"`
+	// LoseUnsynced makes a real validator that is killed lose what it has not synced. A simulated one always may.
+	LoseUnsynced bool `json:"lose_unsynced,omitempty"`
 
 	// The load is the trace in this file, or else the built-in mix.
 	Trace    string   `json:"trace,omitempty"`
@@ -97,7 +101,7 @@ func Read(path string, defaults Scenario) (Scenario, error) {
 // Parse is like Read for a scenario in JSON.
 func Parse(text []byte, defaults Scenario) (Scenario, error) {
 	s := Scenario{Validators: defaults.Validators, Readers: defaults.Readers, Accounts: defaults.Accounts, LaterAccounts: defaults.LaterAccounts, Balance: defaults.Balance, Map: defaults.Map, Mix: defaults.Mix}
-	s.P256Percent, s.AccountUsage = defaults.P256Percent, defaults.AccountUsage
+	s.P256Percent, s.AccountUsage, s.AnchorSync = defaults.P256Percent, defaults.AccountUsage, defaults.AnchorSync
 	if err := json.Unmarshal(text, &s); err != nil {
 		return s, err
 	}

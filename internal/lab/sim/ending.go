@@ -57,7 +57,7 @@ func (w *world) ruinAhead(survivor *validator, lasts time.Duration) {
 // ruin takes a majority's disks, whole hosts or keys. No order may bring the chain back, so one survivor must know that its epoch has begun.
 func (w *world) ruin(survivor *validator, lasts time.Duration) {
 	if !survivor.serving || survivor.memory != intact || w.operators.underWay != nil ||
-		survivor.replica.Network().Epoch != w.committee().epoch || survivor.onceLocked <= survivor.replica.Network().Base.Seq {
+		survivor.replica.Network().Epoch != w.committee().epoch || survivor.signed().Locked <= survivor.replica.Network().Base.Seq {
 		return
 	}
 	w.reached[LostMajority]++

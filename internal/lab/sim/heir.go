@@ -153,7 +153,7 @@ func (h *heir) run(parent *world) {
 	h.checkLosesNothing(parent)
 	p, begins := h.plan, parent.now+24*time.Hour
 	p.heir, p.healAt, p.hasCourt = h, begins+p.healAt, parent.hasCourt
-	p.hasKeys, p.hasUnits = parent.hasKeys, parent.hasUnits
+	p.hasKeys, p.hasUnits, p.anchorShare, p.anchorTime = parent.hasKeys, parent.hasUnits, parent.anchorShare, parent.anchorTime
 	w := newPlannedWorld(parent.dice, p, len(parent.ethereumKeys) > 0, parent.transcript)
 	w.now, w.reached, w.trace, w.findings = begins, parent.reached, parent.trace, parent.findings
 	w.reached[Successor]++

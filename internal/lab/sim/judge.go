@@ -153,7 +153,7 @@ func (p *process) checkStep(view consensus.View) {
 		return
 	}
 	p.view, p.serving, p.disk.hasVoted = view, view.Voting, p.disk.hasVoted || view.Voting
-	p.marker.provesDisk = p.marker.provesDisk && view.Seated
+	p.marker.provesDisk, p.anchorProves = p.marker.provesDisk && view.Seated, p.anchorProves && view.Seated
 	locked := p.replica.Locked().Header
 	if c := p.replica.Certificate(locked.Seq); c != nil && len(c.Votes) == 1 && c.Votes[0].Voter == p.index && !w.record.isLocked(w.record.find(c.Hash)) {
 		w.record.vote(p, c.Ballot) // alone, it sends its votes to nobody

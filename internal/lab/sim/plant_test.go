@@ -65,7 +65,7 @@ var plants = []plant{
 		{"internal/protocol/recovery/evidence.go", "e.atLeast(chainlog.DiskProven))", "e.atLeast(chainlog.DiskProven), e.Network.Minority()+1+(e.Network.Size()+7)/8-e.atLeast(chainlog.DiskUnproven))"},
 	}},
 	{"a marker that vouches for an older disk", forgot, []edit{
-		{"internal/protocol/chainlog/open.go", " && m.Ticket >= other.Ticket", ""},
+		{"internal/protocol/chainlog/trust.go", " && d.Written.Ticket >= m.Ticket", ""},
 	}},
 	{"chain time that follows the wall clocks", "chain time", []edit{
 		{"internal/protocol/chaintime/clock.go", "clamp(toWalls, -drift.of(elapsed), drift.of(elapsed))", "toWalls + drift.of(0)"},
@@ -109,7 +109,7 @@ var growthPlants = []plant{
 		{"internal/protocol/recovery/evidence.go", "return w.Ordered == e.Roll", "return true"},
 	}},
 	{"a say in an epoch for founders who come from another chain", "which is not in the chain|" + forgot, []edit{
-		{"internal/protocol/election/rejoin.go", " || !e.log.Confirmed", ""},
+		{"internal/protocol/election/rejoin.go", "!e.log.Confirmed || ", ""},
 		{"internal/protocol/election/messages.go", "e.log.HasBase() && e.mayJoin", "e.mayJoin"},
 		{"internal/protocol/election/election.go", "if !e.log.HasBase() {", "if false {"},
 	}},
@@ -239,7 +239,7 @@ var callPlants = map[Weather][]plant{
 	},
 	stormyFounders: {
 		{"a first start although a founder has noted its progress", astray, []edit{
-			{"internal/protocol/consensus/core.go", "config.OnceLocked", "0"},
+			{signStateFile, "return max(s.Locked, s.Note.Seq)", "return 0"},
 		}},
 		{"founders who stay in their own epoch", "after it was told", []edit{
 			{"internal/protocol/consensus/epoch.go", "latest != c.Network {", "latest != c.Network && (c.Network.Epoch > 0 || latest.Epoch < 2) {"},
@@ -398,7 +398,7 @@ const root = "../../.."
 
 // This takes no time, and runs with -short too. So whoever moves planted code hears of it before any hunt begins.
 func TestEveryPlantStillApplies(t *testing.T) {
-	for _, plant := range slices.Concat(append(slices.AppendSeq(slices.Collect(maps.Values(loadPlants)), maps.Values(callPlants)), plants, sealPlants, unitPlants, turncoatPlants, forkPlants, reseatPlants, epochPlants, epochEndPlants, readinessPlants, growthPlants, restartPlants, cutShortPlants, ordinaryRestartPlants, moneyPlants, freezePlants, retailPlants, keyPlants, forgerPlants)...) {
+	for _, plant := range slices.Concat(append(slices.AppendSeq(slices.Collect(maps.Values(loadPlants)), maps.Values(callPlants)), plants, anchorPlants, sealPlants, unitPlants, turncoatPlants, forkPlants, reseatPlants, epochPlants, epochEndPlants, readinessPlants, growthPlants, restartPlants, cutShortPlants, ordinaryRestartPlants, moneyPlants, freezePlants, retailPlants, keyPlants, forgerPlants)...) {
 		if _, err := applyEdits(plant.edits); err != nil {
 			t.Errorf("%s: %v", plant.name, err)
 		}

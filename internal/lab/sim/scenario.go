@@ -109,6 +109,7 @@ func (s Scenario) prepare(seed uint64, transcript io.Writer) (*scenarioRun, load
 	script.phases = r.phases(script.limits.checks * s.Uneven.MeanSpeed())
 	r.w = newPlannedWorld(d, plan{
 		weather: fromScenario, size: s.Validators, healAt: r.end, syncTime: hostSync, skew: 5 * ms, sendGap: 100 * ms, checkpointEvery: 600, scenario: script,
+		anchorShare: 1, anchorTime: time.Duration(s.AnchorSync),
 	}, false, transcript)
 	r.wires = r.w.network.transport.wires
 	r.layOut()

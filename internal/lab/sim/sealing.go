@@ -25,7 +25,7 @@ type writtenBlock struct {
 func (p *process) startSealing() {
 	if p.w.seals {
 		p.sealing = &sealing{process: p}
-		p.sealing.sealer = seal.New(p.replica.Reader, p.sealing, p.note)
+		p.sealing.sealer = seal.New(p.replica.Reader, p.sealing, p.signed().Note)
 		p.sealing.tick()
 	}
 }
@@ -102,7 +102,7 @@ func (s *sealing) step() {
 			_ = s.store.Fail(err) // The core's next step finds it, and stops.
 			return
 		}
-		s.note = note
+		s.saveNote(note)
 		s.sealer.Synced()
 		s.step()
 	})

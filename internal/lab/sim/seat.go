@@ -38,6 +38,8 @@ func (v *validator) replaceMachine(key chain.PrivateKey) {
 	v.stop(0, true)
 	v.keys, v.formerKeys = []chain.PrivateKey{key}, nil
 	v.disk, v.backups, v.memory, v.marker, v.records = newDisk(w), nil, intact, nil, records{}
+	v.anchorProves, v.retired = false, false
+	v.drawAnchor()
 	clear(v.spoke)
 	w.chainClock.noteLoss()
 	w.after(0, v.start)

@@ -37,7 +37,7 @@ func (p *process) checkRecentLock() {
 	}
 }
 
-// runTwice clones the hosts that two majorities have in common, with their markers, and keeps the sides apart.
+// runTwice clones the hosts that two majorities have in common, with their markers and anchors, and keeps the sides apart.
 func (w *world) runTwice(first *validator, lasts time.Duration) {
 	w.runKeysTwice(first, w.majority()-w.minority(), w.majority(), lasts)
 }
@@ -55,6 +55,9 @@ func (w *world) runKeysTwice(first *validator, keys, near int, lasts time.Durati
 		if twin.note = v.note; v.marker != nil {
 			twin.marker = new(*v.marker)
 		}
+		if twin.anchor = nil; v.anchor != nil {
+			twin.anchor = new(*v.anchor)
+		}
 		s.twins[v.index], s.far = twin, append(s.far, twin)
 		w.after(0, twin.start)
 		w.after(lasts, func() { v.dropTwin(twin) })
@@ -68,7 +71,7 @@ func (v *validator) dropTwin(twin *validator) {
 	if w.chance(0.5) {
 		w.say("%s goes on from the host of its twin", v.name)
 		v.stop(0, true)
-		v.disk, v.marker, v.records = twin.disk, twin.marker, twin.records
+		v.disk, v.marker, v.records, v.anchor, v.anchorProves = twin.disk, twin.marker, twin.records, twin.anchor, twin.anchorProves
 		w.chainClock.noteLoss()
 	}
 }

@@ -34,6 +34,8 @@ func variantOf(weather Weather) (v variant, ok bool) {
 		stormyGrowthClocks:  {[]Weather{stormyGrowth, stormyGrowth, stormyFounders, stormyOldEpochs}, plan.withWrongClocks},
 		stormyTwinsLosses:   {[]Weather{stormyTwins}, plan.withTurncoats},
 		stormyOldRecords:    {[]Weather{stormy, stormyBackups, stormyChanges}, plan.withOldRecords},
+		stormyAnchors:       {anchoredStorms, plan.withAnchors},
+		stormySomeAnchors:   {anchoredStorms, plan.withSomeAnchors},
 		stormyUnits:         {[]Weather{stormyRetail, stormyRetail, stormyKeys, stormyRequests}, plan.withUnits},
 	}[weather]
 	return v, ok

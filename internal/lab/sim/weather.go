@@ -77,6 +77,14 @@ const (
 	stormyUnits Weather = "storm-units"
 )
 
+// These add anchors to other storms, whose validators have none. Those of loaded weathers and scenarios all have one.
+const (
+	// Here every key has its anchor.
+	stormyAnchors Weather = "storm-anchors"
+	// Here some have none, or adopt one, or lose theirs.
+	stormySomeAnchors Weather = "storm-some-anchors"
+)
+
 // loadedCrashes is a loaded weather in which up to a minority crashes, perhaps with its disks. It runs only if asked for.
 const loadedCrashes Weather = "crashes-under-load"
 
@@ -118,7 +126,7 @@ var (
 	lightWeathers = []Weather{
 		fair, oneCrash, stormy, fairChanges, stormyChanges, stormyCheckedChanges, stormyHastyChanges, stormyBackups, stormyEpochEnds, stormyGrowth, stormyFirstStart, stormyRestarts, stormyMoney, stormyFreezes, stormyRetail, stormyKeys, stormyRequests, stormyForgers, fortyForgers,
 		stormyMoves, stormyMovedMajority, stormyOldEpochs, stormyFounders, stormyRestartsInChanges, stormyEnds, stormyForks, stormySeals, stormyTwins, fortyTwins,
-		stormyRestartSeats, stormyRestartLosses, stormyGrowthClocks, stormyTwinsLosses, stormyOldRecords, stormyUnits,
+		stormyRestartSeats, stormyRestartLosses, stormyGrowthClocks, stormyTwinsLosses, stormyOldRecords, stormyUnits, stormyAnchors, stormySomeAnchors,
 	}
 	// loadedWeathers are those that a seed may choose.
 	loadedWeathers = []Weather{lossyLinks, relayedLane, checkOverload, diskOverload, uplinkOverload, hotLane}

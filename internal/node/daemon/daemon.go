@@ -66,6 +66,9 @@ type Settings struct {
 	WallClock func() time.Time
 	// MarkerLifetime, if not 0, replaces the protocol's, so that a test need not wait that long.
 	MarkerLifetime time.Duration
+	// AnchorAnywhere lets a devnet's anchor share a file system with its data, and AnchorDelay is added to each of its syncs.
+	AnchorAnywhere bool
+	AnchorDelay    time.Duration
 	Log            *slog.Logger
 }
 

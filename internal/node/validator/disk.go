@@ -36,7 +36,7 @@ func (d *disk) syncLoop(ctx context.Context) error {
 	refresh := time.NewTicker(time.Second)
 	defer refresh.Stop()
 	var synced chainlog.Ticket
-	for {
+	for ctx.Err() == nil {
 		select {
 		case <-ctx.Done():
 			return nil
@@ -44,19 +44,26 @@ func (d *disk) syncLoop(ctx context.Context) error {
 		case <-refresh.C:
 		}
 		ticket := chainlog.Ticket(d.ticket.Load())
-		if ticket != synced {
-			if err := d.node.syncs.Time(d.node.sealing.syncWithRider); err != nil {
-				return fmt.Errorf("stopping, because a sync failed: %w", err)
-			}
-		}
-		if err := d.node.marker.save(ticket, *d.node.currentView(), d.node.steady()); err != nil {
-			return err
-		}
-		if ticket != synced {
+		var err error
+		if ticket == synced {
+			err = d.node.noteSync(ctx, ticket)
+		} else if err = d.node.syncs.Time(func() error { return d.sync(ctx, ticket) }); err == nil {
 			synced = ticket
 			d.node.post(func() { d.node.core.Synced(ticket) })
 		}
+		if err != nil && ctx.Err() == nil {
+			return err
+		}
 	}
+	return nil
+}
+
+// sync makes the store durable, and then the anchor. In the other order a loss of power would make a sound disk look old.
+func (d *disk) sync(ctx context.Context, ticket chainlog.Ticket) error {
+	if err := d.node.sealing.syncWithRider(); err != nil {
+		return fmt.Errorf("stopping, because a sync failed: %w", err)
+	}
+	return d.node.noteSync(ctx, ticket)
 }
 
 // save queues a checkpoint, if there is one. It skips one if the disk is that far behind.

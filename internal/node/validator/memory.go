@@ -2,39 +2,71 @@ package validator
 
 import (
 	"cmp"
+	"fmt"
 
 	"kestrel/internal/protocol/chainlog"
 	"kestrel/internal/protocol/seal"
+	"kestrel/internal/protocol/signstate"
 )
 
-// A recollection is what the records said when the process started, and what that showed of its disk.
+// A recollection is what the anchor or the host's records said when the process started, and what that allowed.
 type recollection struct {
-	onceLocked uint64
-	note       seal.Note
-	trust      chainlog.Trust
+	signstate.State
+	rights signstate.Rights
 }
 
-// recollect reads the records, before anything is added to the disk.
-func (n *node) recollect() (r recollection) {
-	notes, disk := &n.sealing.notes, n.daemon.Replica
-	r.note = notes.read()
-	r.onceLocked = max(n.progress.read().Locked, r.note.Seq)
-	r.trust = chainlog.TrustOf(n.store, disk.Head().Header.Seq, r.onceLocked)
-	r.note = cmp.Or(r.note, inheritedNote(notes.path, &disk.Locked().Header, r.onceLocked > 0 && !r.trust.Lost()))
-	if isRetired(n.Data) { // another host may have signed more
-		r.note.Partial = true
+// recollect reads those, before anything is added to the disk.
+func (n *node) recollect() (err error) {
+	notes, replica := &n.sealing.notes, n.daemon.Replica
+	disk, network := chainlog.ReadDisk(n.store, replica.Head().Header.Seq), replica.Network()
+	if err := n.checkAnchorSetting(disk); err != nil {
+		return err
 	}
-	if err := notes.write(r.note, true); err != nil {
+	memory := signstate.Memory{State: signstate.State{Locked: n.progress.read().Locked, Note: notes.read()}, Retired: isRetired(n.Data)}
+	rights, _ := memory.Judge(disk, network, n.Key.Public())
+	memory.Note = cmp.Or(memory.Note, inheritedNote(notes.path, &replica.Locked().Header, memory.Locked > 0 && !rights.Vote.Lost()))
+	if n.anchor != nil {
+		memory.State = n.anchor.State().Beside(memory.State)
+		rights, _ = memory.Judge(disk, network, n.Key.Public())
+	}
+	memory.Note = rights.Limit(memory.Note)
+	if n.recalled = (recollection{memory.State, rights}); n.anchor != nil {
+		return n.leaveRecords()
+	}
+	if err := notes.write(memory.Note, true); err != nil {
 		n.Log.Warn(cannotNote, "error", err)
 	}
-	return r
+	return nil
+}
+
+// leaveRecords saves in the anchor what the host's records held. Those are no longer kept, so their note must never pass for the whole again.
+func (n *node) leaveRecords() error {
+	if err := n.updateAnchor(n.stop, func(s *signstate.State) { *s = n.recalled.State }); err != nil {
+		return err
+	}
+	n.progress.path = ""
+	if note := n.sealing.notes.read(); note != (seal.Note{}) && !note.Partial {
+		note.Partial = true
+		if err := n.sealing.notes.write(note, true); err != nil {
+			return fmt.Errorf("the anchor replaces a note in record-dir, which must be writable once more: %w", err)
+		}
+	}
+	return nil
 }
 
 // forgetful reports whether the validator may have helped to lock or to seal more than it can show.
 func (n *node) forgetful() bool {
-	lost := n.recalled.trust.Lost()
+	lost := !n.recalled.rights.Report
 	if n.running.Load() {
 		lost = n.currentView().DiskLost
 	}
 	return lost || n.replica.Network().Protocol.Rules().Seals && !n.sealing.remembers.Load()
+}
+
+// signed returns what the core is to go by. The sealer may have added to the anchor while the validator waited for its seat.
+func (n *node) signed() signstate.State {
+	if n.anchor != nil {
+		return n.anchor.State()
+	}
+	return n.recalled.State
 }

@@ -39,8 +39,8 @@ type progressRecord struct {
 
 // follow is called after each step of the loop.
 func (p *progressFile) follow(view *consensus.View) {
-	if view.Voting && view.SyncedLock > p.latest.Load() {
-		p.latest.Store(view.SyncedLock)
+	if view.Progress.Locked > p.latest.Load() {
+		p.latest.Store(view.Progress.Locked)
 		nudge(p.changed)
 	}
 }

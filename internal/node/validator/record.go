@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"kestrel/chain"
@@ -31,6 +32,14 @@ func recordPath(prefix string, chainID chain.Hash, extension string) string {
 		return ""
 	}
 	return fmt.Sprintf("%s.%x.%s", prefix, chainID[:8], extension)
+}
+
+// hasRecords reports whether a validator has kept records under a prefix, on any chain.
+func hasRecords(prefix string) bool {
+	files, _ := os.ReadDir(filepath.Dir(prefix))
+	return slices.ContainsFunc(files, func(f os.DirEntry) bool {
+		return strings.HasPrefix(f.Name(), filepath.Base(prefix)+".") && slices.Contains([]string{".last", ".pledged"}, filepath.Ext(f.Name()))
+	})
 }
 
 func withChecksum(data []byte) []byte {

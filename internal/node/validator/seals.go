@@ -1,6 +1,7 @@
 package validator
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -10,6 +11,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/protocol/seal"
+	"kestrel/internal/protocol/signstate"
 	"kestrel/internal/protocol/wire"
 	"kestrel/internal/wait"
 )
@@ -102,7 +104,7 @@ func (s *sealing) run(ctx context.Context) error {
 	n, timer := s.node, time.NewTimer(seal.Interval)
 	defer timer.Stop()
 	warning, saved := reminder{after: firstWarning}, seal.Note{}
-	for sealer := seal.New(n.replica, s, n.recalled.note); ctx.Err() == nil; {
+	for sealer := seal.New(n.replica, s, n.recalled.Note); ctx.Err() == nil; {
 		view := n.currentView()
 		sealer.Step(n.steady(), seal.Standing{Keys: n.seat.Load().private, CaughtUp: view.Voting, Undivided: view.Undivided, Committed: view.Locked}, s.takeInbox())
 		s.reporters.Store(new(sealer.Reporters()))
@@ -113,8 +115,10 @@ func (s *sealing) run(ctx context.Context) error {
 			if err := s.sync(); err != nil {
 				return fmt.Errorf("stopping, because a sync failed: %w", err)
 			}
-			if s.saveNote(ctx, sealer.Note(), &saved) {
+			if err := s.saveNote(ctx, sealer.Note(), &saved); err == nil {
 				sealer.Synced()
+			} else if ctx.Err() == nil {
+				return err
 			}
 			continue
 		}
@@ -163,16 +167,19 @@ func (s *sealing) forgotEnd(sealer *seal.Sealer) bool {
 
 const cannotNote = "cannot note what this validator pledges, so it takes no part in sealing; make record-dir writable"
 
-// saveNote tries until the note has replaced the saved one, and reports whether that was before the context ended.
-func (s *sealing) saveNote(ctx context.Context, note seal.Note, saved *seal.Note) bool {
+// saveNote saves the note in the anchor. Without one, it tries until the note has replaced the saved one, or the context ends.
+func (s *sealing) saveNote(ctx context.Context, note seal.Note, saved *seal.Note) error {
+	if s.node.anchor != nil {
+		return s.node.updateAnchor(ctx, func(state *signstate.State) { state.Note = note })
+	}
 	for warning, binds := (reminder{}), note.Binds(*saved); ; {
 		err := unlessHung(ctx, func() error { return s.notes.write(note, binds) })
 		if err == nil {
 			*saved = note
-			return true
+			return nil
 		}
 		if !wait.For(ctx, seal.Interval) {
-			return false
+			return ctx.Err()
 		}
 		if warning.due(s.node.steady(), true) {
 			s.node.Log.Warn(cannotNote, "error", err)
@@ -182,11 +189,12 @@ func (s *sealing) saveNote(ctx context.Context, note seal.Note, saved *seal.Note
 
 func (s *sealing) describeDoubt(sealer *seal.Sealer) string {
 	const until = ", so it takes no part in sealing until over two thirds of the validators pledge its chain without it"
+	place := cmp.Or(s.node.Anchor, s.notes.path)
 	if s.forgotEnd(sealer) {
-		return "this validator has seen its chain end, as " + s.notes.path + " shows, so it takes no part in sealing: show it the end again"
+		return "this validator has seen its chain end, as " + place + " shows, so it takes no part in sealing: show it the end again"
 	}
 	if sealer.SignedElsewhere() {
-		return "this validator has pledged a block that is not on its chain, or whose hash it has yet to fetch, as " + s.notes.path + " shows" + until + ": see 'A fork' in docs/recovery.md"
+		return "this validator has pledged a block that is not on its chain, or whose hash it has yet to fetch, as " + place + " shows" + until + ": see 'A fork' in docs/recovery.md"
 	}
 	return "this validator has no note of what its keys have pledged" + until + ", or all of them are voting. If a former validator is gone without handing over, it also needs a waiver: see docs/seals.md"
 }

@@ -21,6 +21,8 @@ type keyring struct {
 	keys []chain.PrivateKey
 	// load is Config.NextKey.
 	load func() (chain.PrivateKey, bool)
+	// anchor is called before a next key is used. If it fails, so does the validator's next vote.
+	anchor func(chain.PublicKey) error
 }
 
 // refresh returns the next key, if it is new.
@@ -29,7 +31,7 @@ func (k *keyring) refresh() (key chain.PrivateKey, added bool) {
 		return key, false
 	}
 	key, ok := k.load()
-	if !ok || k.holds(key.Public()) {
+	if !ok || k.holds(key.Public()) || k.anchor(key.Public()) != nil {
 		return key, false
 	}
 	k.keys = append(k.keys, key)

@@ -17,6 +17,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/node/anchor"
 	"kestrel/internal/node/backfill"
 	"kestrel/internal/node/daemon"
 	"kestrel/internal/node/monitor"
@@ -59,10 +60,14 @@ type Config struct {
 	// ClockDrift and MaxClockJump are optional, as in chaintime.Config.
 	ClockDrift   chaintime.PPM
 	MaxClockJump time.Duration
+	// Anchor is the folder of the validator's anchor, or empty for none. It must share no file system with the data or with KeyFile.
+	Anchor, KeyFile string
+	// Exposed says that the validator listens beyond the loopback. A new one then needs an anchor, or AllowNoAnchor.
+	Exposed, AllowNoAnchor bool
 	// RuntimeDir is a folder in the host's memory: it outlives the process, but not a reboot,
 	// and is in no backup. It is empty if the validator has none.
 	RuntimeDir string
-	// RecordPrefix begins the names of the files in which the validator notes how far it has locked and pledged. It is outside the data folder, or empty for none.
+	// RecordPrefix begins the names of the files in which a validator without an anchor notes how far it has locked and pledged. It is outside the data folder, or empty for none.
 	RecordPrefix string
 	// Clock is the operating system's if it is nil.
 	Clock HostClock
@@ -110,6 +115,9 @@ type node struct {
 	mailbox
 	published
 
+	// stop ends when the validator is asked to, and so ends any wait for an anchor that hangs. anchor is nil if there is none.
+	stop     context.Context
+	anchor   *anchor.Anchor
 	progress *progressFile
 	recalled recollection
 	marker   markerKeeper
@@ -139,10 +147,17 @@ func Run(ctx context.Context, config Config) error {
 			return fmt.Errorf("%w: %w", daemon.ErrSettings, err)
 		}
 	}
+	anchored, err := config.openAnchor(ctx)
+	if err != nil {
+		return err
+	} else if anchored != nil {
+		defer anchored.Close()
+	}
 	if err := daemon.SetAsideBadSector(config.Settings, func() bool { return config.isSpare(ctx) }); err != nil {
 		return err
 	}
 	n := newNode(config)
+	n.stop, n.anchor = ctx, anchored
 	defer n.marker.close()
 	// The phase has the validators save their checkpoints one at a time.
 	options := replica.Options{KeepBodies: true, KeepLedgers: true, CheckpointEvery: checkpointEvery, CheckpointPhase: checkpointPhase(network, config.Key.Public())}
@@ -168,7 +183,7 @@ func newNode(config Config) *node {
 	n.marker = markerKeeper{dir: config.RuntimeDir, clock: config.Clock, log: config.Log, boot: rand.Uint64(), startedAt: config.Clock.Uptime()}
 	n.sealing, n.progress = newSealing(n), openProgress(config.RecordPrefix, config.Genesis.Network.ID, config.Log)
 	n.sealing.notes.path = recordPath(config.RecordPrefix, config.Genesis.Network.ID, "pledged")
-	n.keys.keys, n.keys.load = []chain.PrivateKey{config.Key}, config.NextKey
+	n.keys = keyring{keys: []chain.PrivateKey{config.Key}, load: config.NextKey, anchor: n.anchorKey}
 	return n
 }
 
@@ -182,7 +197,10 @@ func checkpointPhase(genesis *chain.Network, key chain.PublicKey) uint64 {
 
 func (n *node) load(d *daemon.Daemon) error {
 	n.daemon, n.store, n.replica = d, d.Store, d.Replica.Reader
-	n.recalled, n.marker.boot = n.recollect(), n.progress.previous.adapt(n.marker.boot, n.replica.Network())
+	if err := n.recollect(); err != nil {
+		return err
+	}
+	n.marker.boot = n.progress.previous.adapt(n.marker.boot, n.replica.Network())
 	n.calls.open(n.steady()) // nobody could call while the disk loaded
 	if !n.findSeat() {
 		return nil
@@ -195,7 +213,7 @@ func (n *node) makeCore() (err error) {
 	n.core, err = consensus.New(consensus.Config{
 		Self: n.self, Key: n.Key, SpareKeys: n.keys.keys[1:], Waited: n.steady(), Boot: n.marker.boot,
 		Predecessor: n.marker.open(n.Data, n.Genesis.Network.ID, n.self),
-		OnceLocked:  n.recalled.onceLocked, MarkerLifetime: n.MarkerLifetime,
+		Signed:      n.signed(), MarkerLifetime: n.MarkerLifetime,
 		ClockDrift: n.ClockDrift, MaxClockJump: n.MaxClockJump, Store: n.store, Replica: n.daemon.Replica, Host: n, Log: n.Log,
 		Beside: new(parallel.Queue).Go,
 	}, n.now())
@@ -203,7 +221,8 @@ func (n *node) makeCore() (err error) {
 		return err
 	}
 	n.seat.Store(n.keys.report(n.core.Network, ""))
-	if err := n.marker.save(0, *n.update(n.core), n.steady()); err != nil {
+	n.update(n.core)
+	if err := n.noteSync(n.stop, 0); err != nil {
 		return err
 	}
 	return n.clearOrders()

@@ -35,7 +35,7 @@ type disk struct {
 
 	// ticket is that of the latest commit, and synced that of the latest which is durable.
 	ticket, synced Ticket
-	// inherited is the marker that proved the disk at this start, if any did.
+	// inherited is the marker that the disk matched at this start, if any.
 	inherited SyncMarker
 	waiting   []unsynced
 	// locked and head are the lock's seq and the log's end, as of the latest commit that is durable.

@@ -21,21 +21,41 @@ const (
 // What it has fetched meanwhile changes nothing, since those who gave it that may be behind too.
 func (t Trust) Lost() bool { return t < DiskUnproven }
 
-// unprovenTrust judges a disk without its marker. Its log ends at head, and onceLocked is a lock that the validator is known to have synced.
-//
-// A disk that lacks that lock is an old copy. The note of it may lag, so nothing says how much more the copy has forgotten.
-func (s *savedLog) unprovenTrust(head, onceLocked uint64) Trust {
-	if s.trust.Lost() || head < onceLocked {
-		return DiskEmpty
-	}
-	return DiskUnproven
+// A Disk is what a store says of itself. Package signstate judges it.
+type Disk struct {
+	// Trust is that of the process which wrote it last, and Head the seq at the end of its log.
+	Trust Trust
+	Head  uint64
+	// Written is that last write, and Inherited the marker that the disk matched when that process started.
+	Written, Inherited SyncMarker
 }
 
-// TrustOf is the trust with which Open would begin if it had no marker.
-func TrustOf(s *store.Store, head, onceLocked uint64) Trust {
+// Covers reports whether the disk holds all that was synced at a marker, which is zero if there is none.
+// A process that was killed before it saved a marker of its own has promised nothing, so the one that it inherited still counts.
+func (d Disk) Covers(m SyncMarker) bool {
+	return m != SyncMarker{} && (d.Written.Boot == m.Boot && d.Written.Ticket >= m.Ticket || d.Inherited == m)
+}
+
+// ReadDisk describes a store whose log ends at head. One that cannot be read is empty.
+func ReadDisk(s *store.Store, head uint64) Disk {
 	saved, err := readLog(s)
 	if err != nil {
-		return DiskEmpty
+		return Disk{}
 	}
-	return saved.unprovenTrust(head, onceLocked)
+	return saved.describe(head)
+}
+
+func (s *savedLog) describe(head uint64) Disk {
+	return Disk{Trust: s.trust, Head: head, Written: s.marker, Inherited: s.inherited}
+}
+
+// A Verdict says how far a process may rely on the disk that it has started on.
+type Verdict struct {
+	Trust Trust
+	// Inherits is the marker that the disk has matched, if any.
+	Inherits SyncMarker
+	// Anchored says that the verdict is an anchor's, so that no other host can have had the key.
+	Anchored bool
+	// Unused says that the key has never voted, so that there is nothing to remember, whoever has written the disk.
+	Unused bool
 }

@@ -10,6 +10,7 @@ import (
 	"kestrel/internal/protocol/env"
 	"kestrel/internal/protocol/health"
 	"kestrel/internal/protocol/recovery"
+	"kestrel/internal/protocol/signstate"
 )
 
 // freshFor is how long after a partial block was due it still counts as current. A lock does for longer:
@@ -67,8 +68,8 @@ type View struct {
 	// Head is the seq at the end of the log, which may be beyond Locked, and HeadTerm the term of its last entry.
 	Head, Locked uint64
 	HeadTerm     chain.Term
-	// SyncedLock is as in chainlog.Log. While the validator votes, the driver notes it for the next process's Config.OnceLocked.
-	SyncedLock uint64
+	// Progress is for the driver to note in the next process's Config.Signed.
+	Progress signstate.Progress
 	// Live says which other validators are in touch, and Peers counts them.
 	Live  [chain.MaxValidators]bool
 	Peers int
@@ -92,7 +93,11 @@ func (c *Core) View() View {
 		Idle:  c.health.Idle(), Lapsed: c.log.Lapsed(), Term: c.log.Raft.Term(), Peers: c.health.Alive - 1, Counts: c.Counts,
 	}
 	view.Head, view.Locked, view.HeadTerm = c.log.Head().Seq, c.log.Locked().Seq, c.log.Raft.Last().Term
-	view.DiskLost, view.Undivided, view.SyncedLock = c.log.Trust.Lost(), c.election.Undivided(), c.log.SyncedLock()
+	view.DiskLost, view.Undivided = c.log.Trust.Lost(), c.election.Undivided()
+	view.Progress = signstate.Progress{Binds: c.log.Anchored || c.log.Durable().Trust == chainlog.DiskRejoined, Lost: view.DiskLost}
+	if view.Voting {
+		view.Progress.Locked = c.log.SyncedLock()
+	}
 	view.RenewsMarker = c.election.Rejoined()
 	view.Sure = c.seat.held && c.election.Sure()
 	view.BacksOff = c.health.Flow.BacksOff()

@@ -20,6 +20,9 @@ type Host struct {
 	MarkerLifetime time.Duration
 	// Keys are all that the process has, in use or not.
 	Keys []chain.PublicKey
+	// Born and NeverPledged are as in signstate.State.
+	Born         chain.PublicKey
+	NeverPledged bool
 }
 
 // Lifetime returns how long a sync marker counts after it was last renewed. It must end, because a validator that
@@ -133,6 +136,9 @@ func (c *coldStart) takeOrder(roll recovery.Roll, freeze time.Duration, epochHas
 	if freeze == 0 && !epochHasRun && (newcomer || c.Network.Restarted()) {
 		c.log.Trust = max(c.log.Trust, chainlog.DiskUnproven) // it has lost nothing of this epoch
 		c.noteNewKey()
+		if c.Network.Epoch == 0 && c.log.Anchored && c.host.Born == c.Key.Public() && c.host.OnceLocked == 0 {
+			c.log.Trust = max(c.log.Trust, chainlog.DiskProven) // so the order outlives the process
+		}
 	}
 	c.Logger.Info("making a cold start on the operators' order")
 }

@@ -20,7 +20,7 @@ func onEmptyDisk(t *testing.T) *Election {
 	t.Helper()
 	node := chaintest.NewNetwork(3, 1, 0).NewNode(replica.Options{})
 	shared := &env.Env{Network: node.Writer.Network(), Clock: chaintime.New(chaintime.Config{}, chaintime.Time{}), Logger: slog.New(slog.DiscardHandler)}
-	log, err := chainlog.Open(shared, chainlog.Config{Store: node.Store, Replica: node.Writer}, nil, nil)
+	log, err := chainlog.Open(shared, chainlog.Config{Store: node.Store, Replica: node.Writer}, func(chainlog.Disk) chainlog.Verdict { return chainlog.Verdict{} }, nil)
 	if err != nil {
 		t.Fatal(err)
 	}

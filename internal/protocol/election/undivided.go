@@ -43,5 +43,15 @@ func (e *Election) NoteVotes(from chain.Validator, votes []chainlog.SignedBallot
 
 // Undivided reports whether the key is new, or every other validator has voted for our chain since we started.
 func (e *Election) Undivided() bool {
-	return e.undivided.newKey || e.CaughtUp() && e.undivided.count+1 == e.Network.Members()
+	return e.undivided.newKey || e.neverPledged() || e.CaughtUp() && e.undivided.count+1 == e.Network.Members()
+}
+
+// neverPledged reports whether the anchor shows that for the seat's key, and no other key of ours has had a seat.
+func (c *coldStart) neverPledged() bool {
+	return c.host.NeverPledged && !slices.ContainsFunc(c.Network.Committees(), func(past *chain.Committee) bool {
+		return slices.ContainsFunc(c.host.Keys, func(key chain.PublicKey) bool {
+			_, seated := past.SeatOf(key)
+			return seated && key != c.host.Born
+		})
+	})
 }

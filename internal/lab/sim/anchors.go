@@ -1,0 +1,131 @@
+package sim
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"kestrel/internal/protocol/chainlog"
+	"kestrel/internal/protocol/consensus"
+	"kestrel/internal/protocol/seal"
+	"kestrel/internal/protocol/signstate"
+)
+
+// The moments of the storms with anchors.
+const (
+	ProvenByAnchor Moment = "disk proven by its anchor after a loss of power"
+	TornAnchor     Moment = "stop between a disk's sync and its anchor's"
+	LostAnchor     Moment = "lost anchor"
+	Adopted        Moment = "anchor that comes into force after its adoption"
+	RetiredDisk    Moment = "start on a retired disk"
+)
+
+// anchoredStorms are those to which stormyAnchors and stormySomeAnchors add anchors.
+var anchoredStorms = []Weather{
+	stormy, stormy, stormy, stormyBackups, stormyChanges, stormyChanges, stormyCheckedChanges, stormyHastyChanges, stormyEpochEnds, stormyGrowth, stormyFirstStart,
+	stormyMoves, stormyMovedMajority, stormyOldEpochs, stormyFounders, stormyRestarts, stormyEnds, stormySeals, stormySeals, stormyTwinsLosses, stormyOldRecords,
+}
+
+func (p plan) withAnchors(d dice) plan {
+	p.anchorShare, p.anchorTime = 1, pick(d, 0, ms, 10*ms)
+	return p
+}
+
+// withSomeAnchors loses none in a run with a story, which has its own account of what is lost.
+func (p plan) withSomeAnchors(d dice) plan {
+	p = p.withAnchors(d)
+	if p.anchorShare = 0.6; p.weather == stormy && p.story == nil {
+		p.faults = append(p.faults, (*world).replaceAnchor, pick(d, (*world).replaceAnchor, (*world).retire))
+	}
+	return p
+}
+
+// drawAnchor gives a machine with a new key its anchor, if it is to have one.
+func (v *validator) drawAnchor() {
+	if share := v.w.anchorShare; share == 1 || share > 0 && v.w.chance(share) {
+		v.anchor = &signstate.State{Stage: signstate.Fresh, Born: v.keys[0].Public()}
+	} else {
+		v.anchor = nil
+	}
+}
+
+// replaceAnchor is 'kestrel anchor new', for a validator that has lost its anchor in a power cut, or never had one.
+func (w *world) replaceAnchor(v *validator, lasts time.Duration) {
+	if v.anchor == nil {
+		w.crash(v, lasts)
+	} else {
+		w.reboot(v, lasts)
+		w.reached[LostAnchor]++
+	}
+	w.say("FAULT: %s gets a new anchor", v.name)
+	v.anchor, v.anchorProves = &signstate.State{Stage: signstate.Adopting}, false
+}
+
+// retire is 'kestrel disk retire', although the validator then starts again on that disk.
+func (w *world) retire(v *validator, lasts time.Duration) {
+	w.reboot(v, lasts)
+	w.say("FAULT: the disk of %s is retired", v.name)
+	v.retired = true
+}
+
+// signed returns what the validator's anchor remembers, or else its host.
+func (v *validator) signed() signstate.State {
+	return *cmp.Or(v.anchor, &signstate.State{Locked: v.onceLocked, Note: v.note})
+}
+
+// recollect is the real driver's, at each start.
+func (v *validator) recollect() {
+	host := signstate.State{Locked: v.onceLocked, Note: v.note}
+	if v.anchor != nil {
+		*v.anchor = v.anchor.Beside(host)
+		v.note.Partial = v.note != seal.Note{}
+	}
+	disk, memory := chainlog.ReadDisk(v.store, v.replica.Head().Header.Seq), signstate.Memory{State: v.signed(), Retired: v.retired}
+	rights, _ := memory.Judge(disk, v.replica.Network(), v.keys[0].Public())
+	v.saveNote(rights.Limit(memory.Note))
+	v.w.reachIf(RetiredDisk, v.retired)
+	v.retired = false
+}
+
+func (v *validator) saveNote(note seal.Note) {
+	if v.anchor != nil {
+		v.anchor.Note = note
+	} else {
+		v.note = note
+	}
+}
+
+// advanceAnchor notes a sync that has ended.
+func (p *process) advanceAnchor(ticket chainlog.Ticket, view consensus.View) {
+	if a := p.anchor; a != nil {
+		adopting := a.Stage == signstate.Adopting
+		a.Advance(chainlog.SyncMarker{Boot: p.core.Boot, Ticket: ticket}, view.Progress)
+		p.w.reachIf(Adopted, adopting && a.Stage == signstate.Anchored)
+	}
+}
+
+// syncAnchor comes between the disk's sync and all that waits for it. If the process ends meanwhile, the write may or may not be whole.
+func (p *process) syncAnchor(ticket chainlog.Ticket, then func()) {
+	w, anchor, view := p.w, p.anchor, p.view
+	if anchor == nil || w.anchorTime == 0 {
+		p.advanceAnchor(ticket, view)
+		then()
+		return
+	}
+	early := w.chance(0.5)
+	if early {
+		p.advanceAnchor(ticket, view)
+	}
+	w.after(w.anchorTime, func() {
+		if w.reachIf(TornAnchor, p.dead); !p.dead {
+			p.advanceAnchor(ticket, view)
+			then()
+		}
+	})
+}
+
+// owesNoOrder reports whether the chain must go on by itself: it has begun, every validator has always had its anchor, and none has lost a disk.
+func (w *world) owesNoOrder() bool {
+	lacks := func(v *validator) bool { return v.anchor == nil }
+	return w.record.tip().Seq > 0 && !slices.ContainsFunc(w.validators, lacks) && w.anchorShare == 1 && w.reached[Amnesia] == 0 && w.restarts.asked == 0 && !w.changesValidators()
+}

@@ -1,0 +1,99 @@
+package validator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"kestrel/chain"
+	"kestrel/internal/node/anchor"
+	"kestrel/internal/node/daemon"
+	"kestrel/internal/protocol/chainlog"
+	"kestrel/internal/protocol/signstate"
+	"kestrel/internal/state/fsync"
+)
+
+// anchoredFile is in the data folder of a validator that has run with an anchor. If it ran without, the anchor would vouch for less than it has signed.
+const anchoredFile = "anchored"
+
+// openAnchor returns nil if the validator has none. A missing one is no mistake in the settings, since its volume may be about to be mounted.
+func (c *Config) openAnchor(ctx context.Context) (*anchor.Anchor, error) {
+	if c.Anchor == "" {
+		return nil, nil
+	}
+	opened := make(chan *anchor.Anchor, 1)
+	err := unlessHung(ctx, func() error {
+		a, err := anchor.Open(c.Anchor, c.Genesis.Network.ID, c.Key.Public())
+		opened <- a
+		return err
+	})
+	const ifLost = "Only if it is lost for good, make another with 'kestrel anchor new': see docs/anchors.md"
+	switch {
+	case errors.Is(err, anchor.ErrMissing):
+		return nil, fmt.Errorf("%w. Mount its volume there. %s", err, ifLost)
+	case errors.Is(err, anchor.ErrDamaged), errors.Is(err, anchor.ErrOtherKey):
+		return nil, fmt.Errorf("%w: %w. Mount this validator's own. %s", daemon.ErrSettings, err, ifLost)
+	case err != nil:
+		return nil, err
+	}
+	a := <-opened
+	if err := anchor.CheckApart(filepath.Join(c.Anchor, anchor.FileName), c.Data, c.KeyFile); err != nil && !c.AnchorAnywhere {
+		a.Close()
+		return nil, fmt.Errorf("%w: %w", daemon.ErrSettings, err)
+	}
+	a.SyncDelay = c.AnchorDelay
+	return a, nil
+}
+
+// checkAnchorSetting refuses to run without an anchor, unless the settings allow that or the validator has always done so.
+func (n *node) checkAnchorSetting(disk chainlog.Disk) error {
+	mark := filepath.Join(n.Data, anchoredFile)
+	_, err := os.Stat(mark)
+	switch had := err == nil; {
+	case n.anchor != nil && had:
+		return nil
+	case n.anchor != nil:
+		return fsync.Create(mark, nil)
+	case n.AllowNoAnchor:
+		return removeIfPresent(mark)
+	case had:
+		return fmt.Errorf("%w: this validator has run with an anchor, so set --anchor. To go on without, destroy the anchor and set --allow-no-anchor", daemon.ErrSettings)
+	case !n.Exposed:
+		return nil
+	case disk == chainlog.Disk{} && !hasRecords(n.RecordPrefix):
+		return fmt.Errorf("%w: a new validator that listens beyond the loopback needs --anchor, or else --allow-no-anchor: see docs/anchors.md", daemon.ErrSettings)
+	}
+	n.Log.Warn("this validator has no anchor, so after a reboot it cannot show that its disk is current: see 'Adopt an anchor' in docs/anchors.md")
+	return nil
+}
+
+// updateAnchor returns once a change is durable. The validator must stop if it fails, as for its disk.
+func (n *node) updateAnchor(ctx context.Context, change func(*signstate.State)) error {
+	return n.writeAnchor(ctx, func() error { return n.anchor.Update(change) })
+}
+
+// anchorKey makes the anchor that of a next key, before the validator uses that.
+func (n *node) anchorKey(key chain.PublicKey) error {
+	return n.writeAnchor(n.stop, func() error { return n.anchor.AddKey(key) })
+}
+
+func (n *node) writeAnchor(ctx context.Context, write func() error) error {
+	if n.anchor == nil {
+		return nil
+	}
+	if err := unlessHung(ctx, write); err != nil {
+		return fmt.Errorf("stopping, because the anchor cannot be written: %w", err)
+	}
+	return nil
+}
+
+// noteSync records that the disk is synced up to the ticket. Until it has returned, nothing that the ticket covers may be sent.
+func (n *node) noteSync(ctx context.Context, ticket chainlog.Ticket) error {
+	view, synced := *n.currentView(), chainlog.SyncMarker{Boot: n.marker.boot, Ticket: ticket}
+	if err := n.updateAnchor(ctx, func(s *signstate.State) { s.Advance(synced, view.Progress) }); err != nil {
+		return err
+	}
+	return n.marker.save(ticket, view, n.steady())
+}

@@ -1,0 +1,154 @@
+package validator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"kestrel/api"
+	"kestrel/internal/lab/memnet"
+	"kestrel/internal/node/anchor"
+	"kestrel/internal/node/daemon"
+	"kestrel/internal/protocol/seal"
+	"kestrel/internal/protocol/signstate"
+)
+
+// adopt gives a running validator an anchor, as docs/anchors.md says, and returns its folder once it is in force.
+func (n *network) adopt(v int) string {
+	dir := n.t.TempDir()
+	must(0, anchor.Create(dir, n.ValidatorKeys[v].Public(), false))
+	n.adjust = append(n.adjust, func(starting int, config *Config) {
+		if starting == v {
+			config.Anchor, config.AnchorAnywhere = dir, true
+		}
+	})
+	n.stop(v)
+	n.start(v)
+	n.eventually(func() error {
+		if chains := must(anchor.Read(dir)).Chains; len(chains) == 0 || chains[0].Stage != signstate.Anchored {
+			return fmt.Errorf("the anchor holds %+v", chains)
+		}
+		return nil
+	})
+	return dir
+}
+
+// refusal returns why a stopped validator does not start with changed settings, or nil if it runs for a second.
+func (n *network) refusal(v int, change func(*Config)) error {
+	config := n.config(v)
+	for _, adjust := range n.adjust {
+		adjust(v, &config)
+	}
+	change(&config)
+	ctx, cancel := context.WithTimeout(n.t.Context(), time.Second)
+	defer cancel()
+	return Run(ctx, config)
+}
+
+func TestAMajorityWithAnchorsGoesOnAfterAllHostsReboot(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		n := newHosts(t, 3)
+		n.adopt(0)
+		n.adopt(1)
+		for v := range 3 {
+			n.stop(v)
+		}
+		time.Sleep(2 * shortLifetime)
+		n.boot(0)
+		n.boot(1)
+		n.pay(0, 1)
+		n.expectPaid(1, 2)
+		n.boot(2)
+		n.pay(2, 2)
+	})
+}
+
+func TestAnchorsTurnImagesOfWholeHostsIntoAHalt(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		n := newHosts(t, 1)
+		n.adopt(0)
+		restore := n.image(0)
+		n.stop(0)
+		restore()
+		n.expectStatus(0, "says that its disk is old", func(s api.Status) bool { return strings.Contains(s.Reason, "old copies of it, and are a majority") })
+	})
+}
+
+func TestAnAnchorTakesOverTheNoteAndYieldsToARunWithoutIt(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		n := newHosts(t, 3)
+		dir, hosts := n.adopt(0), recordFile[seal.Note]{path: n.notePath(0)}
+		if note := must(anchor.Read(dir)).Chains[0].Note; note == (seal.Note{}) || note.Partial || !hosts.read().Partial {
+			t.Fatalf("the anchor has %+v, and the host %+v", note, hosts.read())
+		}
+		n.stop(0)
+		with := n.adjust
+		n.adjust = append(with[:len(with):len(with)], func(_ int, config *Config) { config.Anchor, config.AllowNoAnchor = "", true })
+		n.start(0)
+		n.pay(0, 0)
+		for v := range 3 {
+			n.stop(v)
+		}
+		n.adjust = with
+		must(0, n.refusal(0, func(*Config) {}))
+		if state := must(anchor.Read(dir)).Chains[0]; state.Stage != signstate.Adopting {
+			t.Errorf("the anchor still vouches for %+v", state)
+		}
+	})
+}
+
+func TestWhenAValidatorMayStartWithoutItsAnchor(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		n := newHosts(t, 3)
+		n.adopt(0)
+		n.stop(0)
+		n.stop(1)
+		others := t.TempDir()
+		must(0, anchor.Create(others, n.ValidatorKeys[2].Public(), true))
+		newHost := func(c *Config) {
+			c.Data, c.RecordPrefix, c.Exposed = t.TempDir(), filepath.Join(t.TempDir(), "key"), true
+		}
+		for _, test := range []struct {
+			v       int
+			change  func(*Config)
+			refusal string
+			lasting bool
+		}{
+			{0, func(c *Config) { c.Anchor = "" }, "has run with an anchor", true},
+			{0, func(c *Config) { c.Anchor = t.TempDir() }, "Mount its volume", false},
+			{0, func(c *Config) { c.Anchor = others }, "belongs to another key", true},
+			{0, func(c *Config) { c.AnchorAnywhere = false }, "would share a file system", true},
+			{1, newHost, "needs --anchor", true},
+			{1, func(c *Config) { newHost(c); c.AllowNoAnchor = true }, "", false},
+			{1, func(c *Config) { newHost(c); c.Exposed = false }, "", false},
+			{1, func(c *Config) { c.Exposed = true }, "", false},
+			{1, func(c *Config) { c.Data, c.Exposed = t.TempDir(), true }, "", false},
+		} {
+			err := n.refusal(test.v, test.change)
+			if (err == nil) != (test.refusal == "") || !strings.Contains(fmt.Sprint(err), test.refusal) || errors.Is(err, daemon.ErrSettings) != test.lasting {
+				t.Errorf("got %v, want %q", err, test.refusal)
+			}
+		}
+	})
+}
+
+func TestAnAnchorThatHangsKeepsNoValidatorFromStopping(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		n := newHosts(t, 1)
+		dir := n.adopt(0)
+		n.stop(0)
+		before, began := must(os.ReadFile(filepath.Join(dir, anchor.FileName))), time.Now()
+		err := n.refusal(0, func(c *Config) { c.AnchorDelay = time.Hour })
+		if took := time.Since(began); took > 5*time.Second || !strings.Contains(fmt.Sprint(err), "the anchor cannot be written") {
+			t.Errorf("it stopped after %v, with %v", took, err)
+		}
+		if time.Sleep(time.Hour); string(must(os.ReadFile(filepath.Join(dir, anchor.FileName)))) != string(before) {
+			t.Error("it has written its anchor after it stopped")
+		}
+	})
+}
