@@ -20,6 +20,8 @@ type ParentChain struct {
 	Base Header `json:"base"`
 	// Ledger is the state root of the successor's first ledger, with Base as its closing header.
 	Ledger Hash `json:"ledger"`
+	// Closed covers all that the parent settled up to Base, whatever its expiry. It is zero if the parent proved no absence.
+	Closed Closed `json:"closed,omitzero"`
 	// Nonce makes the id of each successor new.
 	Nonce Hash `json:"nonce"`
 	// End ended the parent, and Act is the operators' [Succeed]. The successor's id covers neither, and a draft has no Act.
@@ -47,6 +49,9 @@ func (p *ParentChain) appendIdentity(b []byte) ([]byte, error) {
 	}
 	for _, hash := range []Hash{p.Chain, p.Base.Hash, p.Ledger, p.Nonce} {
 		b = append(b, hash[:]...)
+	}
+	if closed := p.Closed.Hash(); closed != (Hash{}) {
+		b = append(b, closed[:]...)
 	}
 	return b, nil
 }

@@ -109,6 +109,7 @@ func (c *checker) execute(p *history.Partial, subs []*chain.SubBlock) {
 	c.model.Governance = c.model.Governance.During(at.Committee)
 	c.model.BeginPartial(h.Slot, at.Committee.Version())
 	context := contextOf(at)
+	c.model.Advance(context)
 	context.HasSettled = func(id chain.ID) bool { return c.settlement(id) != nil }
 	receipts := make([]chain.Receipt, 0, min(h.Count, 1<<16))
 	for _, sub := range subs {
@@ -133,7 +134,9 @@ func (c *checker) execute(p *history.Partial, subs []*chain.SubBlock) {
 			if (signed.Act != nil || len(c.frozen) > 0) && statedOutcome(p, len(receipts), entry.Outcome) == chain.Paid {
 				c.tallyFreezes(new(signed.Unexecuted()), h.Seq)
 			}
-			c.model.Apply(&effect)
+			if c.model.Apply(&effect); effect.Outcome.Settles() {
+				c.model.Settle(signed.ID)
+			}
 			c.figures.countKinds(signed, entry.Outcome)
 			c.add(entry, effect.Legs)
 			c.settled.add(signed.ID, h.Seq, len(receipts), entry.Outcome)

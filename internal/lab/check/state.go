@@ -76,7 +76,7 @@ func (c *checker) stateRoot(closing *partial) chain.Hash {
 	}
 	c.workers.wait()
 	state := chain.State{Closing: closing.header.Hash, Accounts: uint64(len(m.Opened())), Replay: m.WithRecords(closing.replay), Governance: m.Governance.Hash()}
-	state.MarksStandings = m.Governance.MarksStandings()
+	state.MarksStandings, state.Closed = m.Governance.MarksStandings(), m.Closed()
 	return state.Root(chain.NewTree(leaves).Root())
 }
 

@@ -87,6 +87,7 @@ func (l *Ledger) applyWrites(writes []write, slot chain.Slot) {
 			w.Deadline = slot.Second() + 1
 		}
 		l.log.note(w)
+		l.prints.noteWrite(w)
 		old := l.records.byKey[w.Key]
 		if passed(old.Deadline, slot) && owned(old) {
 			expired = append(expired, old)

@@ -37,6 +37,7 @@ type Ledger struct {
 	standings map[Account]chain.Standing
 	records   records
 	log       recordLog
+	prints    settledPrints
 	// stored is the size of all records that have an owner.
 	stored uint64
 	// second is that of the latest partial block, or zero.
@@ -56,6 +57,7 @@ func (l *Ledger) Clone() *Ledger {
 	c.balances, c.exists, c.opened = slices.Clone(l.balances), slices.Clone(l.exists), slices.Clone(l.opened)
 	c.nonces, c.ranks = maps.Clone(l.nonces), maps.Clone(l.ranks)
 	c.standings, c.records, c.log = maps.Clone(l.standings), l.records.clone(), l.log.clone()
+	c.prints = l.prints.clone()
 	return &c
 }
 
@@ -64,6 +66,7 @@ func (l *Ledger) Reset(governance *chain.Governance, room int) {
 	l.balances, l.exists, l.opened = slices.Grow(l.balances[:0], room), slices.Grow(l.exists[:0], room), slices.Grow(l.opened[:0], room)
 	l.Governance, l.nonces, l.ranks = governance, map[Account]uint64{}, map[Account]int{}
 	l.standings, l.records, l.log, l.stored, l.second = map[Account]chain.Standing{}, newRecords(), newRecordLog(), 0, 0
+	l.prints = newSettledPrints()
 }
 
 // Exists reports whether an account has been opened.

@@ -29,6 +29,7 @@ var methods = []method{
 	{api.MethodSend, "Hands a signed payment to its lane. Sending the same purchase again is always safe.", api.SendParams{}, api.Payment{}},
 	{api.MethodPayment, "Tells what became of a purchase.", api.PaymentParams{}, api.Payment{}},
 	{api.MethodRequest, "Tells whether anybody has paid a shop's request, and can wait for that.", api.RequestParams{}, api.Payment{}},
+	{api.MethodAbsence, "Proves that a purchase has expired unsettled, or a request unpaid.", api.AbsenceParams{}, api.Absence{}},
 	{api.MethodBalance, "Returns an account's balance at a level.", api.BalanceParams{}, api.Balance{}},
 	{api.MethodBalances, "Returns what several accounts own, with their held money, as of one final block.", api.BalancesParams{}, api.Balances{}},
 	{api.MethodRecords, "Returns records of the ledger, such as holds and keys, at a level.", api.RecordsParams{}, api.Records{}},

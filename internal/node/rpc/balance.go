@@ -47,7 +47,12 @@ func (c *call) prove(unproven api.Balance) *api.Error {
 	return replyWhenProven(c, pending, func(proven *api.Balance) *api.AsOf { return &proven.AsOf })
 }
 
-func replyWhenProven[Answer any](c *call, pending *replica.PendingProof[Answer], asOf func(*Answer) *api.AsOf) *api.Error {
+// A pendingProof is as [replica.PendingProof].
+type pendingProof[Answer any] interface {
+	Result() (answer Answer, done bool, err error)
+}
+
+func replyWhenProven[Answer any](c *call, pending pendingProof[Answer], asOf func(*Answer) *api.AsOf) *api.Error {
 	return c.detach(briefWait, func(ctx context.Context) *api.Error {
 		var proven Answer
 		var err error

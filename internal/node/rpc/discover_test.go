@@ -19,6 +19,7 @@ import (
 	"kestrel/chain"
 	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/lab/memnet"
+	"kestrel/internal/lab/rpctest"
 	"kestrel/internal/node/rpc"
 )
 
@@ -126,8 +127,8 @@ func (d *description) hear(event api.EventType) {
 	}
 }
 
-// provenBalance asks while the chain grows, because a proof waits for a later block's state root.
-func (d *description) provenBalance() json.RawMessage {
+// proven asks while the chain grows, because a proof waits for a later block's state root.
+func (d *description) proven(method string, params any) json.RawMessage {
 	var growing sync.WaitGroup
 	defer growing.Wait()
 	ctx, stop := context.WithCancel(d.t.Context())
@@ -137,7 +138,7 @@ func (d *description) provenBalance() json.RawMessage {
 			d.node.Finalize()
 		}
 	})
-	return d.call(api.MethodBalance, api.BalanceParams{Account: d.Address(1), Proof: true})
+	return d.call(method, params)
 }
 
 func TestTheDescriptionListsEveryMethod(t *testing.T) {
@@ -188,7 +189,7 @@ func TestANodesAnswersMatchItsDescription(t *testing.T) {
 		}
 		equal(t, d.call(api.MethodSend, api.SendParams{Payment: forge(d.sign(d.Purchase(0, 1, 3))).Append(nil)}) == nil, true)
 
-		balance := d.provenBalance()
+		balance := d.proven(api.MethodBalance, api.BalanceParams{Account: d.Address(1), Proof: true})
 		equal(t, bytes.Contains(balance, []byte(`"proof"`)), true)
 		d.node.ChangeValidators(d.Rekey(0))
 		answered(api.MethodAct, api.ActParams{Subject: "validators"})
@@ -204,6 +205,10 @@ func TestANodesAnswersMatchItsDescription(t *testing.T) {
 		answered(api.MethodEpochs, api.EpochsParams{})
 		answered(api.MethodHandover, api.HandoverParams{Handover: d.node.Handover(2, 1).Append(nil)})
 		answered(api.MethodSeal, api.SealParams{Seq: 1, Testimony: true})
+		latest := discover(onCluster(t, rpctest.StartIn(chain.LatestProtocol, memnet.New(), 1, rpc.Limits{})).connected())
+		latest.called = d.called
+		latest.node.Finalize()
+		equal(t, latest.proven(api.MethodAbsence, api.AbsenceParams{ID: latest.ID(chain.Purchase{Expiry: 5})}) != nil, true)
 		successor, err := json.Marshal(d.SuccessorAt(d.node.Head().Header).Genesis)
 		must(t, err)
 		answered(api.MethodEnd, api.EndParams{Genesis: successor})

@@ -43,6 +43,7 @@ var methods = map[string]method{
 	api.MethodSend:        {serve: named((*call).send)},
 	api.MethodPayment:     {serve: named((*call).payment), afterEnd: true},
 	api.MethodRequest:     {serve: named((*call).paymentRequest), cost: 5, afterEnd: true},
+	api.MethodAbsence:     {serve: named((*call).absence), cost: proofCost, afterEnd: true},
 	api.MethodRecords:     {serve: named((*call).records)},
 	api.MethodBalance:     {serve: named((*call).balance)},
 	api.MethodBalances:    {serve: named((*call).balances)},

@@ -29,7 +29,7 @@ var disclosures = byMethod([]disclosureRow{
 		api.MethodSend, api.MethodConsent, api.MethodWithdraw, api.MethodRestart, api.MethodEnd, api.MethodHandover, "eth_sendRawTransaction", "eth_sendRawTransactionSync",
 	}},
 	// These name one payment, by what only those concerned can know: its id, its hash or its request.
-	{toAnyone, []string{api.MethodPayment, api.MethodRequest, "eth_getTransactionByHash", "eth_getTransactionReceipt"}},
+	{toAnyone, []string{api.MethodPayment, api.MethodRequest, api.MethodAbsence, "eth_getTransactionByHash", "eth_getTransactionReceipt"}},
 	// A stock wallet cannot pay without these. A nonce counts only the transfers that an account has sent, and the others keep to eth.WithSight.
 	{toAnyone, []string{"eth_getTransactionCount", "eth_estimateGas", "eth_getBlockByNumber", "eth_getBlockByHash"}},
 

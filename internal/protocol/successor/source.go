@@ -86,7 +86,7 @@ func (s *Source) Draft(terms Terms, inheritance io.Writer) (*chain.Network, erro
 		return nil, err
 	}
 	governance := inherited(*s.base.Governance(), operators)
-	manifest, err := s.replica.Bequeath(s.base, governance, inheritance)
+	manifest, closed, err := s.replica.Bequeath(s.base, governance, inheritance)
 	if err != nil {
 		return nil, err
 	}
@@ -96,7 +96,7 @@ func (s *Source) Draft(terms Terms, inheritance io.Writer) (*chain.Network, erro
 	next = next.InVersion(max(parent.Protocol, oldestProtocol)) // Only the operators switch, since that can shut programs out.
 	next.Validators, next.Operators = terms.Validators, operators
 	next.Supply, next.Reserve, next.FreeAccountsPerDay = governance.Supply, governance.Reserve, governance.FreeAccountsPerDay
-	next.Parent = &chain.ParentChain{Chain: parent.ID, Genesis: parent.Genesis, Base: *s.Base(), Ledger: root, Nonce: terms.Nonce, End: &end}
+	next.Parent = &chain.ParentChain{Chain: parent.ID, Genesis: parent.Genesis, Base: *s.Base(), Ledger: root, Closed: closed, Nonce: terms.Nonce, End: &end}
 	return chain.NewNetwork(next)
 }
 

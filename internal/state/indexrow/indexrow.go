@@ -27,13 +27,32 @@ var (
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
 )
 
-func fingerprint(id *chain.ID) uint64 { return be.Uint64(id[4:]) }
+func fingerprint(id *chain.ID) uint64 { return uint64(chain.PrintOf(*id)) }
 
 func placeIn(entry []byte) uint64 { return be.Uint64(entry[8:]) }
 
 // AppendEntry appends one entry to a plain list.
 func AppendEntry(list []byte, id *chain.ID, place uint64) []byte {
 	return be.AppendUint64(be.AppendUint64(list, fingerprint(id)), place)
+}
+
+// ofRequest is the place of a paid request, which is listed only for proofs of absence. No chain gets so far.
+const ofRequest = 1<<64 - 1
+
+// AppendRequest appends the entry of a paid request, which no search finds.
+func AppendRequest(list []byte, request chain.Print) []byte {
+	return be.AppendUint64(be.AppendUint64(list, uint64(request)), ofRequest)
+}
+
+// Prints returns the fingerprints of a list's purchases and requests.
+func Prints(list []byte) []chain.Print {
+	found := make([]chain.Print, 0, len(list)/EntrySize)
+	for ; len(list) >= EntrySize; list = list[EntrySize:] {
+		if placeIn(list) != 0 {
+			found = append(found, chain.Print(be.Uint64(list)))
+		}
+	}
+	return found
 }
 
 // orderShift returns how many low bits of a fingerprint have no say in the order of a row with so many pages.
@@ -87,7 +106,7 @@ func pageSum(expiry chain.Expiry, rowSize, number int, page []byte) uint32 {
 // Scan appends the places of a list's entries that may be those of the id.
 func Scan(places []uint64, list []byte, id *chain.ID) []uint64 {
 	for want := fingerprint(id); len(list) >= EntrySize; list = list[EntrySize:] {
-		if be.Uint64(list) == want && placeIn(list) != 0 {
+		if be.Uint64(list) == want && placeIn(list) != 0 && placeIn(list) != ofRequest {
 			places = append(places, placeIn(list))
 		}
 	}

@@ -37,6 +37,7 @@ func (l *Ledger) Capture() *Image {
 	}
 	a.image = &Image{live: a, buckets: l.replay.capture(), segments: l.records.capture(), overwritten: make([][]formerRow, len(a.sections))}
 	m := Manifest{Accounts: a.count, governance: l.base.governance, sections: len(a.sections)}
+	m.closed = closedImage{l.closing.closedSeconds, l.closing.lasting.Root()}
 	for i := range a.sections {
 		piece := Piece{Shared: a.opening.sharedSize(i, a.count)}
 		if root, ok := a.tree.leaf(i); ok {

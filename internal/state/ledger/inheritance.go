@@ -19,9 +19,10 @@ type Inheritance struct {
 const manifestLengthSize = 4
 
 // Bequeath writes the ledger after a layer as an Inheritance, with another governance state. The ledger is of no use afterwards.
-// It leaves out only the replay memory, since no purchase of this chain can execute in another.
-func (l *Ledger) Bequeath(last *Layer, governance *chain.Governance, to io.Writer) (*Manifest, error) {
+// It leaves out only the replay memory, since no purchase of this chain can execute in another. It returns [chain.ParentChain.Closed] in its place.
+func (l *Ledger) Bequeath(last *Layer, governance *chain.Governance, to io.Writer) (*Manifest, chain.Closed, error) {
 	l.Finalize(last)
+	closed := l.closeForGood()
 	clear(l.replay.seconds)
 	l.base.governance = governance
 	l.finishHashing()
@@ -30,12 +31,12 @@ func (l *Ledger) Bequeath(last *Layer, governance *chain.Governance, to io.Write
 	for i := range image.manifest.Pieces {
 		b, _ = image.AppendNext(append(b[:0], image.Shared(i, alone)...), alone)
 		if _, err := to.Write(b); err != nil {
-			return nil, err
+			return nil, closed, err
 		}
 	}
 	b = image.manifest.Append(b[:0])
 	_, err := to.Write(be.AppendUint32(b, uint32(len(b))))
-	return &image.manifest, err
+	return &image.manifest, closed, err
 }
 
 // Governance returns that of the ledger which the manifest describes.

@@ -16,6 +16,7 @@ type Ledger struct {
 	accounts   accounts
 	records    recordLog
 	replay     replayMemory
+	closing    closing
 	base       *Layer
 	merger     merger
 	hashing    hashing
@@ -26,7 +27,7 @@ type Ledger struct {
 func New(opening *Opening, governance *chain.Governance) *Ledger {
 	return &Ledger{
 		opening: opening, accounts: newAccounts(opening), sideBySide: inTurn,
-		replay: replayMemory{seconds: map[chain.Expiry]*second{}},
+		replay: newReplayMemory(),
 		base:   &Layer{accounts: opening.Len(), governance: governance},
 	}
 }
@@ -74,6 +75,9 @@ func (l *Ledger) Settlement(at *Layer, id chain.ID) (Settlement, bool) {
 // It does so once no block after the base could execute them.
 func (l *Ledger) Forgot(expiry chain.Expiry) bool { return expiry.LastSlot() <= l.base.slot }
 
+// ForgottenThrough returns the latest expiry that Forget has been through, or that the ledger was loaded without.
+func (l *Ledger) ForgottenThrough() chain.Expiry { return l.replay.forgotten }
+
 // Total adds up the base's balances and held money. It reads every account and record.
 func (l *Ledger) Total() (total chain.Amount) {
 	for i := range l.accounts.sections {
@@ -87,12 +91,15 @@ func (l *Ledger) Total() (total chain.Amount) {
 	return total
 }
 
-// Remembered returns the base's replay memory, by rising expiry.
-func (l *Ledger) Remembered() []Bucket { return l.replay.buckets() }
+// Remembered returns the base's replay memory and its paid requests, by rising expiry.
+func (l *Ledger) Remembered() []Bucket { return l.replay.remembered() }
 
 // Forget lets go of the purchases that no block after the base could execute, and returns them.
 // Transfers are forgotten at once, in a bucket that expires chain.Never: their nonces guard them.
-func (l *Ledger) Forget() []Bucket { return l.replay.forget(l.base.slot) }
+func (l *Ledger) Forget() []Bucket {
+	l.close()
+	return l.replay.forget(l.base.slot)
+}
 
 func (l *Ledger) find(at *Layer, address chain.Address) (account, bool) {
 	if number, ok := l.accounts.find(&address); ok {

@@ -147,19 +147,21 @@ func (s *section) laterKeys(yield func(uint64, account) bool) {
 }
 
 // Ledger returns the ledger whose base has this closing header, once every piece has been added.
-func (l *Loader) Ledger(closing *chain.Header) *Ledger {
+func (l *Loader) Ledger(last *chain.Header) *Ledger {
 	l.accounts.index, l.records.index = l.accountIndex.build(l.SideBySide), l.recordIndex.build(l.SideBySide)
 	loaded := &Ledger{
-		opening: l.accounts.opening, accounts: l.accounts, records: l.records, replay: replayMemory{seconds: map[chain.Expiry]*second{}},
-		sideBySide: l.SideBySide,
-		base:       &Layer{seq: closing.Seq, slot: closing.Slot, accounts: l.manifest.Accounts, governance: l.manifest.governance},
+		opening: l.accounts.opening, accounts: l.accounts, records: l.records, replay: newReplayMemory(),
+		sideBySide: l.SideBySide, closing: closing{closedSeconds: l.manifest.closed.closedSeconds},
+		base: &Layer{seq: last.Seq, slot: last.Slot, accounts: l.manifest.Accounts, governance: l.manifest.governance},
 	}
 	for i, bucket := range l.buckets {
 		loaded.replay.seconds[l.manifest.Pieces[l.manifest.sections+i].expiry] = bucket
 	}
+	loaded.replay.forgotten = last.Slot.ClosedThrough()
 	loaded.records.handles = slices.Clone(l.records.segments)
 	loaded.records.noteEarliest()
 	loaded.deriveFromStandings()
+	loaded.deriveFromRequests()
 	loaded.finishHashing()
 	return loaded
 }

@@ -17,6 +17,7 @@ type Manifest struct {
 	Accounts   int
 	Pieces     []Piece
 	governance *chain.Governance
+	closed     closedImage
 	// sections and buckets say how many of the pieces are those.
 	sections, buckets int
 }
@@ -50,7 +51,7 @@ func (m *Manifest) Append(b []byte) []byte {
 			b = be.AppendUint32(b, uint32(piece.expiry))
 		}
 	}
-	b = m.governance.Append(b)
+	b = m.closed.append(m.governance.Append(b))
 	for _, piece := range m.Pieces[m.firstSegment():] {
 		b = piece.segment.Append(b)
 	}
@@ -80,7 +81,8 @@ func ReadManifest(d *chain.Decoder, opening *Opening) *Manifest {
 		piece.Own = int(own)
 	}
 	m.buckets = len(m.Pieces) - m.sections
-	for m.governance.Read(d); d.More(); {
+	m.governance.Read(d)
+	for m.closed.read(d); d.More(); {
 		m.Pieces = append(m.Pieces, readSegmentPiece(d))
 		d.Require(len(m.Pieces)-m.firstSegment() <= maxSegments, "too many segments")
 	}
@@ -113,5 +115,6 @@ func (m *Manifest) Root(closing chain.Hash) (chain.Hash, chain.State) {
 	}
 	state := chain.State{Closing: closing, Accounts: uint64(m.Accounts), Governance: m.governance.Hash(), MarksStandings: m.governance.MarksStandings()}
 	state.Replay = chain.WithRecords(chain.TagReplay.Sum(replay), uint32(len(segments)), chain.NewTree(segments).Root())
+	state.Closed = new(m.closed.summary(m.closed.lasting)).Hash()
 	return state.Root(chain.NewTree(roots).Root()), state
 }

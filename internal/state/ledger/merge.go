@@ -32,6 +32,7 @@ func (l *Ledger) Finalize(closing *Layer) (forgotten []Bucket) {
 	for done := false; !done; {
 		done = l.Merge(closing, &alone)
 	}
+	l.Close() // Whoever finalizes at once keeps no history.
 	return l.Forget()
 }
 
@@ -71,6 +72,7 @@ func (l *Ledger) merge(closing *Layer, lock sync.Locker, step func(*merger, *Led
 			l.accounts.setNonce(number, nonce)
 		}
 		l.markStandings(m.layer)
+		l.noteRequests(m.layer)
 		idleTables.Put(m.layer.tables)
 		m.layer.parent, m.layer.tables = nil, nil
 		l.base, m.layer = m.layer, nil

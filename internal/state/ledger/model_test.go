@@ -66,6 +66,7 @@ func (m *model) execute(p *chain.Payment, index int) (chain.Outcome, chain.Reaso
 	m.noteHold(p, effect.Outcome)
 	if m.Apply(&effect); effect.Outcome.Settles() && p.Transfer == nil {
 		m.used[p.ID] = true
+		m.Settle(p.ID)
 		m.settled = append(m.settled, ledger.Settlement{ID: p.ID, Seq: m.seq, Index: uint32(index), Outcome: effect.Outcome})
 	}
 	return effect.Outcome, effect.Reason
@@ -156,7 +157,7 @@ func (m *model) root() chain.Hash {
 		leaves = append(leaves, chain.PageLeaf(page))
 	}
 	state := chain.State{Accounts: uint64(len(m.Opened())), Replay: m.WithRecords(chain.TagReplay.Sum(all)), Governance: m.Governance.Hash()}
-	state.MarksStandings = m.seq > 0 && m.version >= 4
+	state.MarksStandings, state.Closed = m.seq > 0 && m.version >= 4, m.Closed()
 	return state.Root(chain.NewTree(leaves).Root())
 }
 
@@ -203,6 +204,7 @@ func (w *twins) run(t failer, m *model, payments int, draw func() chain.Payment)
 	var receipts []chain.Receipt
 	m.Governance = m.Governance.During(&chain.Committee{Protocol: m.version})
 	m.BeginPartial(m.slot, m.version)
+	m.Advance(reference.Context{Slot: m.slot, Protocol: m.version, GuardedFrom: m.guarded})
 	for i := range want {
 		p := draw()
 		receipts, want[i] = append(receipts, p.Unexecuted()), p.Unexecuted()

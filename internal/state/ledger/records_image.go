@@ -56,11 +56,9 @@ func readSegment(data []byte, summary chain.Segment) (*segment, error) {
 
 // standings yields those of the base.
 func (r *recordLog) standings(yield func(*chain.Address, chain.Standing) bool) {
-	for _, g := range r.segments {
-		for _, s := range g.all {
-			if s.table() == chain.StandingTable && !yield((*chain.Address)(s.parts()), s.standing()) {
-				return
-			}
+	for s := range r.inTable(chain.StandingTable) {
+		if !yield((*chain.Address)(s.parts()), s.standing()) {
+			return
 		}
 	}
 }

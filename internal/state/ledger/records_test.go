@@ -35,9 +35,10 @@ const manyLockers = 9000
 // drawLocker returns a payment that makes, changes or removes one of many records.
 func (m *model) drawLocker(random *rand.Rand) chain.Payment {
 	payer, locker := address(1+random.IntN(someAccounts)), random.Uint64N(manyLockers)
-	p := lockerPayment(kindtest.Lock, payer, payer, locker, []uint8{0, 2, 9, 9, 9, 30}[random.IntN(6)], uint8(random.IntN(100)), m.slot)
+	slot := m.slot + 1 // A layer may be finalized before others of its slot, which must not add to a second that it has closed.
+	p := lockerPayment(kindtest.Lock, payer, payer, locker, []uint8{0, 2, 9, 9, 9, 30}[random.IntN(6)], uint8(random.IntN(100)), slot)
 	if old, exists := m.Record(kindtest.LockerKey(&p.Purchase), m.slot); exists {
-		p = lockerPayment([]kindtest.Action{kindtest.Take, kindtest.Unlock}[random.IntN(2)], payer, old.Owner, locker, 0, uint8(random.IntN(100)), m.slot)
+		p = lockerPayment([]kindtest.Action{kindtest.Take, kindtest.Unlock}[random.IntN(2)], payer, old.Owner, locker, 0, uint8(random.IntN(100)), slot)
 	}
 	if random.IntN(3) == 0 { // A till's request leaves a brief record.
 		p.Details, p.Salt, p.Expiry = chain.Details{}, chain.Salt([]byte(chain.RequestMark+string(p.Salt[len(chain.RequestMark):]))), p.Expiry+2
@@ -185,7 +186,7 @@ func TestASuccessorInheritsRecordsAndLetsThemExpire(t *testing.T) {
 	var data bytes.Buffer
 	o := opening(2)
 	parent := withLockers(o, 7)
-	manifest, err := parent.Bequeath(parent.Base(), new(chain.Governance), &data)
+	manifest, _, err := parent.Bequeath(parent.Base(), new(chain.Governance), &data)
 	if err != nil {
 		t.Fatal(err)
 	}

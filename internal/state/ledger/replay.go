@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"hash"
 	"maps"
@@ -16,14 +17,33 @@ import (
 type Bucket struct {
 	Expiry  chain.Expiry
 	Settled []Settlement
+	// Requests are the paid requests with that expiry, but for the lasting ones.
+	Requests []chain.Print
+}
+
+// Prints returns the fingerprints of the purchases and the requests.
+func (b *Bucket) Prints() []chain.Print {
+	list := make([]chain.Print, len(b.Settled), len(b.Settled)+len(b.Requests))
+	for i := range b.Settled {
+		list[i] = chain.PrintOf(b.Settled[i].ID)
+	}
+	return append(list, b.Requests...)
 }
 
 // replayMemory holds every purchase that was settled in the base and has not expired.
 // chain.MaxLifetime bounds the number of seconds.
 type replayMemory struct {
 	seconds map[chain.Expiry]*second
+	// paid holds [Bucket.Requests]. A successor inherits those without their purchases.
+	paid map[chain.Expiry][]chain.Print
+	// forgotten is the latest expiry that has been let go.
+	forgotten chain.Expiry
 	// spares holds the memory of the latest buckets that were forgotten.
 	spares [2]settlements
+}
+
+func newReplayMemory() replayMemory {
+	return replayMemory{seconds: map[chain.Expiry]*second{}, paid: map[chain.Expiry][]chain.Print{}}
 }
 
 // A second is a bucket that can still grow.
@@ -105,8 +125,20 @@ func (m *replayMemory) expiries() []chain.Expiry { return slices.Sorted(maps.Key
 func (m *replayMemory) buckets() []Bucket {
 	var buckets []Bucket
 	for _, expiry := range m.expiries() {
-		buckets = append(buckets, Bucket{expiry, slices.Clip(m.seconds[expiry].list)})
+		buckets = append(buckets, Bucket{expiry, slices.Clip(m.seconds[expiry].list), slices.Clip(m.paid[expiry])})
 	}
+	return buckets
+}
+
+// remembered also has the buckets without a purchase.
+func (m *replayMemory) remembered() []Bucket {
+	buckets := m.buckets()
+	for expiry, paid := range m.paid {
+		if m.seconds[expiry] == nil {
+			buckets = append(buckets, Bucket{Expiry: expiry, Requests: slices.Clip(paid)})
+		}
+	}
+	slices.SortFunc(buckets, func(a, b Bucket) int { return cmp.Compare(a.Expiry, b.Expiry) })
 	return buckets
 }
 
@@ -127,13 +159,15 @@ func (m *replayMemory) capture() (captured []capturedBucket) {
 
 // forget drops the transfers, and the purchases that no slot after this one allows.
 func (m *replayMemory) forget(slot chain.Slot) []Bucket {
-	forgotten := slices.DeleteFunc(m.buckets(), func(b Bucket) bool { return b.Expiry != chain.Never && b.Expiry.LastSlot() > slot })
+	forgotten := slices.DeleteFunc(m.remembered(), func(b Bucket) bool { return b.Expiry != chain.Never && b.Expiry.LastSlot() > slot })
 	for _, bucket := range forgotten {
-		if s := m.seconds[bucket.Expiry]; bucket.Expiry != chain.Never && s.images.Load() == 0 {
+		if s := m.seconds[bucket.Expiry]; s != nil && bucket.Expiry != chain.Never && s.images.Load() == 0 {
 			m.spares[int(bucket.Expiry)%len(m.spares)] = s.settlements
 		}
 		delete(m.seconds, bucket.Expiry)
+		delete(m.paid, bucket.Expiry)
 	}
+	m.forgotten = slot.ClosedThrough()
 	return forgotten
 }
 

@@ -127,7 +127,7 @@ func (hs *History) indexAgain(expiry chain.Expiry, after uint64) bool {
 		}
 		for i := range frame.Receipts {
 			if receipt := &frame.Receipts[i]; receipt.Outcome.Settles() && receipt.Expiry == expiry {
-				row = appendIndexEntry(row, &receipt.ID, placeOf(seq, uint32(i)))
+				row = appendIndexEntries(row, receipt, placeOf(seq, uint32(i)))
 			}
 		}
 	}

@@ -237,6 +237,6 @@ func (r *Writer) LockBase() {
 }
 
 // Bequeath is as in ledger.Ledger, for a partial block from Final to Head. The replica is of no use afterwards.
-func (r *Writer) Bequeath(last *Executed, governance *chain.Governance, to io.Writer) (*ledger.Manifest, error) {
+func (r *Writer) Bequeath(last *Executed, governance *chain.Governance, to io.Writer) (*ledger.Manifest, chain.Closed, error) {
 	return r.ledger.Bequeath(last.layer, governance, to)
 }

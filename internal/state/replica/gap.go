@@ -260,7 +260,7 @@ func (g *Gap) note(f *chain.Frame) {
 	from := g.above.from
 	for i := range f.Receipts {
 		if r := &f.Receipts[i]; r.Outcome.Settles() && r.Expiry.LastSlot() < from {
-			g.unindexed[r.Expiry] = appendIndexEntry(g.unindexed[r.Expiry], &r.ID, placeOf(f.Header.Seq, uint32(i)))
+			g.unindexed[r.Expiry] = appendIndexEntries(g.unindexed[r.Expiry], r, placeOf(f.Header.Seq, uint32(i)))
 		}
 	}
 }
@@ -281,7 +281,11 @@ func (g *Gap) finishBlock(before *chain.Header) (*Mend, error) {
 	if m.joins {
 		storedAfter = g.below.after
 	}
-	return m, g.indexPurchases(m.grown.from, storedAfter)
+	if err := g.indexPurchases(m.grown.from, storedAfter); err != nil {
+		return m, err
+	}
+	g.history.hashSeconds(max(m.grown.from, g.below.until), old.from, old.until)
+	return m, nil
 }
 
 // Flush indexes all the purchases that have been added, for when no more may come. They can then be found, though the index's silence proves nothing yet.

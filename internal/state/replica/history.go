@@ -55,9 +55,11 @@ func (h history) under(i int) span {
 }
 
 // covers reports whether a purchase with this expiry, if the replica does not know it, was never settled.
-func (h history) covers(expiry chain.Expiry) bool {
-	last := expiry.LastSlot()
-	return slices.ContainsFunc(h, func(s span) bool { return s.from <= last && last < s.until })
+func (h history) covers(expiry chain.Expiry) bool { return h.coversAll(expiry, expiry) }
+
+// coversAll reports whether one span covers every expiry from one to another.
+func (h history) coversAll(first, last chain.Expiry) bool {
+	return slices.ContainsFunc(h, func(s span) bool { return s.from <= first.LastSlot() && last.LastSlot() < s.until })
 }
 
 // jump ends the latest span at one final block, and starts another at a later one.

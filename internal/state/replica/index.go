@@ -40,16 +40,23 @@ func (r *Writer) indexRows() map[chain.Expiry][]byte {
 
 // indexRow says where one second's purchases were settled.
 func indexRow(bucket ledger.Bucket) []byte {
-	list := make([]byte, 0, len(bucket.Settled)*indexrow.EntrySize)
+	list := make([]byte, 0, (len(bucket.Settled)+len(bucket.Requests))*indexrow.EntrySize)
 	for i := range bucket.Settled {
 		s := &bucket.Settled[i]
-		list = appendIndexEntry(list, &s.ID, placeOf(s.Seq, s.Index))
+		list = indexrow.AppendEntry(list, &s.ID, uint64(placeOf(s.Seq, s.Index)))
+	}
+	for _, request := range bucket.Requests {
+		list = indexrow.AppendRequest(list, request)
 	}
 	return indexrow.Build(bucket.Expiry, list)
 }
 
-func appendIndexEntry(entries []byte, id *chain.ID, at place) []byte {
-	return indexrow.AppendEntry(entries, id, uint64(at))
+// appendIndexEntries appends what a receipt that settles adds to the row of its expiry.
+func appendIndexEntries(entries []byte, r *chain.Receipt, at place) []byte {
+	if request, paid := r.PaidRequest(); paid && !request.IsLasting() {
+		entries = indexrow.AppendRequest(entries, chain.PrintOf(request.ID()))
+	}
+	return indexrow.AppendEntry(entries, &r.ID, uint64(at))
 }
 
 // searchPurchases looks for a purchase that the ledger has forgotten.

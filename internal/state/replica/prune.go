@@ -54,6 +54,7 @@ func (r *Writer) deleteBefore(first *chain.Header) {
 	r.store.DeleteBelow(store.Headers, first.Seq-1)
 	r.store.DeleteBelow(store.Receipts, runKey(first.Seq, 0))
 	r.store.DeleteBelow(store.Purchases, uint64(first.Slot.Second())+1)
+	r.store.DeleteBelow(store.Seconds, firstNodeKey(first.Slot.Second()+1))
 	r.store.DeleteBelow(store.Ledgers, pieceKey(first.Seq-1, 0))
 	r.ancestry.Prune(first.Seq - 1)
 	r.store.DeleteBelow(store.Certificates, first.Seq)

@@ -103,6 +103,7 @@ type Reader struct {
 	Bodies    *Bodies
 	History   *History
 	Snapshots *Snapshots
+	Absences  *Absences
 
 	forks  Forks
 	ending Ending
@@ -118,6 +119,7 @@ func newReader(f *folder) *Reader {
 	r.Bodies = &Bodies{folder: f, blocks: r.Blocks}
 	r.History = &History{folder: f, blocks: r.Blocks, bodies: r.Bodies, forks: &r.forks}
 	r.Snapshots = &Snapshots{folder: f, blocks: r.Blocks, forks: &r.forks, epochs: r.Epochs, saveMu: make(chan struct{}, 1)}
+	r.Absences = &Absences{replica: r}
 	r.network = r.Epochs.network
 	return r
 }

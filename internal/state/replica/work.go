@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"kestrel/chain"
+	"kestrel/internal/state/prints"
 	"kestrel/internal/state/store"
 )
 
@@ -68,19 +69,22 @@ func (r *Writer) hashBase() *Chore {
 	}}
 }
 
-// mergeBlock's last step makes the index's rows for the purchases that the ledger is about to forget.
+// mergeBlock's last steps hash the seconds that the ledger is about to forget, and make the index's rows for them.
 func (r *Writer) mergeBlock() *Chore {
-	closing, merged := r.backlog.unmerged[0].layer, false
+	closing, merged, closed := r.backlog.unmerged[0].layer, false, false
 	lock := bothLocks{&r.executing, &r.ledgerMu}
 	var rows map[chain.Expiry][]byte
-	return &Chore{finish: func() { r.finishMerge(rows) }, step: func() (done bool) {
-		if merged {
+	var nodes []prints.Node
+	return &Chore{finish: func() { r.finishMerge(rows, nodes) }, step: func() (done bool) {
+		switch {
+		case closed:
 			rows = r.indexRows()
 			return true
-		}
-		if r.hurrying.Load() {
+		case merged:
+			nodes, closed = r.ledger.Close(), true
+		case r.hurrying.Load():
 			merged = r.ledger.MergeQuickly(closing, &lock)
-		} else {
+		default:
 			merged = r.ledger.Merge(closing, &lock)
 		}
 		return false
@@ -99,7 +103,10 @@ func (l *bothLocks) Unlock() {
 	l.outer.Unlock()
 }
 
-func (r *Writer) finishMerge(indexRows map[chain.Expiry][]byte) {
+func (r *Writer) finishMerge(indexRows map[chain.Expiry][]byte, nodes []prints.Node) {
+	for _, node := range nodes {
+		r.store.Put(store.Seconds, nodeKey(node.Span), node.Hash[:])
+	}
 	b := &r.backlog
 	b.base, b.unmerged, b.state = b.unmerged[0].Header, b.unmerged[1:], nil
 	maps.DeleteFunc(b.roots, func(block uint64, _ chain.Hash) bool { return block < r.Locked().Header.StateBlock })

@@ -72,6 +72,9 @@ const (
 	Handovers
 )
 
+// Seconds holds the nodes of the tree that proofs of absence climb.
+const Seconds Table = 80
+
 // The tables about the folder itself.
 const (
 	// uploads has the hash and the size of each volume that a bucket holds, by its number.

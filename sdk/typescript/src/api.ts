@@ -72,7 +72,17 @@ export interface Genesis {
   free_accounts_per_day: number;
   operators?: Hex[];
   /** Set in a successor, which begins with the ledger of an ended chain as it was at `base`. */
-  parent?: { chain_id: Hex; genesis: Genesis; base: Header; ledger: Hex; nonce: Hex; end: EndProof; act?: Act };
+  parent?: {
+    chain_id: Hex;
+    genesis: Genesis;
+    base: Header;
+    ledger: Hex;
+    /** All that the ended chain settled up to `base`, if it proved absence. */
+    closed?: Closed;
+    nonce: Hex;
+    end: EndProof;
+    act?: Act;
+  };
 }
 
 /** Shows that the operators have ended a chain. */
@@ -336,6 +346,31 @@ export interface LedgerState {
   accounts: number;
   replay: Hex;
   governance: Hex;
+  /** The hash of `Closed`, from version 5 of the protocol. */
+  closed?: Hex;
+}
+
+/** What proofs of absence rest on: the roots of all that was settled with the expiries `from` to `through`, and of the paid links. */
+export interface Closed {
+  from: number;
+  through: number;
+  seconds: Hex;
+  lasting: Hex;
+}
+
+/** Shows that a purchase was never settled, or a request never paid. One about an ended chain has no headers. */
+export interface AbsenceProof extends Anchor {
+  closed: Closed;
+  page: Hex;
+  path: Hex[];
+  state?: LedgerState;
+  accounts_root?: Hex;
+}
+
+/** The answer of `kestrel_absence`. It counts only once `verifyAbsence` has passed it. */
+export interface Absence {
+  proof: AbsenceProof;
+  as_of: AsOf;
 }
 
 /** A piece of state that outlasts a payment, such as a hold or an account's key. */

@@ -31,6 +31,8 @@ export const Tag = {
   key: 53,
   seal: 57,
   handover: 58,
+  prints: 60,
+  closed: 61,
   payout: 49,
   payoutRow: 50,
   payoutList: 51,

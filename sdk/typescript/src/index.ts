@@ -6,6 +6,7 @@
  * @packageDocumentation
  */
 export type * from "./api.js";
+export { provesAbsence, verifyAbsence } from "./absence.js";
 export { signMoney, type ActFrame, type MoneyOrder } from "./act.js";
 export type { Capture } from "./capture.js";
 export { type Hold, holdKey, readHold } from "./hold.js";

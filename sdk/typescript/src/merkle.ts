@@ -27,9 +27,10 @@ export function climb(node: Uint8Array, index: number, count: number, path: Hex[
 /** Returns the final block whose certified root commits to a state and to this root of the accounts. */
 export function verifyState(network: Network, proof: Anchor & { state: LedgerState }, pages: Hex): number {
   const { header, level } = verifyAnchor(network, proof);
-  const { closing, accounts, replay, governance, marks_standings } = proof.state;
+  const { closing, accounts, replay, governance, marks_standings, closed } = proof.state;
   const fields = [bytes32(closing), u64(accounts), bytes32(pages), bytes32(replay), bytes32(governance)];
-  const root = hash(Tag.state, ...fields, new Uint8Array(isSet(marks_standings) ? [1] : []));
+  const marks = new Uint8Array(isSet(marks_standings) ? [1] : []);
+  const root = hash(Tag.state, ...fields, marks, closed === undefined ? new Uint8Array() : bytes32(closed));
   if (level === "provisional" || toHex(root) !== header.state_root) {
     throw new ProofError("it is not under a certified state root");
   }

@@ -1,7 +1,7 @@
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { isPlainlyValid } from "#platform";
 import { utf8ToBytes } from "@noble/hashes/utils.js";
-import type { Anchor, Ballot, Certificate, EndProof, Genesis, Header, Hex, Level, Position } from "./api.js";
+import type { Anchor, Ballot, Certificate, Closed, EndProof, Genesis, Header, Hex, Level, Position } from "./api.js";
 import { Tag, bytes32, bytes64, flag, hash, join, millionths, toHex, u32, u64, u8 } from "./bytes.js";
 import { MalformedError, OutdatedError, ProofError } from "./errors.js";
 
@@ -144,12 +144,17 @@ export class Network {
 /** Checks what a successor's id takes on trust, and returns what it covers. */
 function parentage({ parent }: Genesis): Uint8Array {
   if (!parent) return new Uint8Array();
-  const { chain_id, base, ledger, nonce } = parent;
+  const { chain_id, base, ledger, closed, nonce } = parent;
   const isOrigin = base.hash === chain_id && base.seq === 0 && base.block === 0 && base.slot === 0;
   if (new Network(parent.genesis).chainId !== chain_id || !(isOrigin || base.hash === headerHash(base))) {
     throw new MalformedError("the parent's genesis or base does not have the hash that it states");
   }
-  return join(...[chain_id, base.hash, ledger, nonce].map(bytes32));
+  return join(...[chain_id, base.hash, ledger, nonce, ...(closed ? [closedHash(closed)] : [])].map(bytes32));
+}
+
+export function closedHash({ from, through, seconds, lasting }: Closed): Hex {
+  if (from === 0) throw new MalformedError("the closed seconds have no first one");
+  return toHex(hash(Tag.closed, u32(from), u32(through), bytes32(seconds), bytes32(lasting)));
 }
 
 export function headerHash(h: Header): Hex {
