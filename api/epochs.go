@@ -36,9 +36,11 @@ type Reach struct {
 
 // Epochs describes the latest epoch that a node knows of. Only Proofs can be verified: see [chain.Network.Follow].
 type Epochs struct {
-	Epoch      chain.Epoch    `json:"epoch"`
-	Protocol   chain.Protocol `json:"protocol"`
-	Validators []chain.Seat   `json:"validators"`
+	Epoch    chain.Epoch    `json:"epoch"`
+	Protocol chain.Protocol `json:"protocol"`
+	// OldestClient is the lowest version that a client must implement to be served. A node that implements only version 4 leaves it out.
+	OldestClient chain.Protocol `json:"oldest_client,omitzero"`
+	Validators   []chain.Seat   `json:"validators"`
 	// Proofs lead there from the epoch that was asked about. After a restart they start from the genesis.
 	Proofs []*chain.EpochProof `json:"proofs"`
 	// End is set if the operators have ended the chain, and Successor once the node knows which goes on from it.

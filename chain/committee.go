@@ -24,6 +24,8 @@ type Seat struct {
 type Committee struct {
 	Epoch    Epoch
 	Protocol Protocol
+	// OldestClient is the lowest version that a client must implement to be served. It never falls.
+	OldestClient Protocol
 	// Seats never gets shorter from one epoch to the next, so that validators keep their numbers.
 	Seats []Seat
 	// Base is the last partial block before the epoch. That of epoch 0 is the origin.
@@ -216,6 +218,8 @@ func (e *Edit) applyTo(seats []Seat) ([]Seat, error) {
 type NewEpoch struct {
 	Epoch    Epoch
 	Protocol Protocol
+	// OldestClient, unless it is 0, becomes [Committee.OldestClient].
+	OldestClient Protocol
 	// Succession is the [SuccessionHash] of the operators who decide. Most operators outlast a change of
 	// their list, so without it anyone could put an earlier or a later succession into the epoch's proof.
 	Succession Hash
@@ -230,6 +234,12 @@ func (e *NewEpoch) Seats(previous *Committee) (seats []Seat, err error) {
 	}
 	if e.Protocol < previous.Protocol {
 		return nil, fmt.Errorf("the protocol's version is %d, and cannot go back to %d", previous.Protocol, e.Protocol)
+	}
+	if err := checkVersions(e.Protocol, e.OldestClient); err != nil {
+		return nil, err
+	}
+	if oldest := e.oldestClientAfter(previous); oldest < previous.OldestClient {
+		return nil, fmt.Errorf("the oldest client is of version %d, and cannot go back to %d", previous.OldestClient, oldest)
 	}
 	seats = slices.Clone(previous.Seats)
 	for i := range e.Edits {
@@ -256,6 +266,9 @@ func (e *NewEpoch) DescribeProtocol() string {
 // describeEdits ends with the sentence about the validators that no edit names.
 func (e *NewEpoch) describeEdits(others string) string {
 	text := e.DescribeProtocol()
+	if e.OldestClient != 0 {
+		text += fmt.Sprintf("\n  It serves only clients of version %d or later.", e.OldestClient)
+	}
 	for i := range e.Edits {
 		text += "\n  " + e.Edits[i].describe()
 	}
@@ -268,7 +281,7 @@ func (e *NewEpoch) describeEdits(others string) string {
 
 // Append appends the decision.
 func (e *NewEpoch) Append(b []byte) []byte {
-	b = be.AppendUint32(be.AppendUint32(b, uint32(e.Epoch)), uint32(e.Protocol))
+	b = be.AppendUint32(be.AppendUint32(b, uint32(e.Epoch)), packVersions(e.Protocol, e.OldestClient))
 	b = AppendCount(append(b, e.Succession[:]...), len(e.Edits))
 	for i := range e.Edits {
 		b = e.Edits[i].append(b)
@@ -278,7 +291,8 @@ func (e *NewEpoch) Append(b []byte) []byte {
 
 // Read reads what Append wrote.
 func (e *NewEpoch) Read(d *Decoder) {
-	e.Epoch, e.Protocol, e.Edits = Epoch(d.Uint32()), Protocol(d.Uint32()), nil
+	e.Epoch, e.Edits = Epoch(d.Uint32()), nil
+	e.Protocol, e.OldestClient = unpackVersions(d.Uint32())
 	d.Fill(e.Succession[:])
 	d.Require(e.Epoch <= MaxEpoch, "no such epoch")
 	for range d.Count(2*MaxValidators, 2) {

@@ -553,7 +553,8 @@ func (n *Network) with(p *EpochProof) (*Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Committee{Epoch: p.decision().Epoch, Protocol: p.decision().Protocol, Seats: seats, Base: *p.base(), Proof: p, GuardedFrom: before.GuardedFrom, inherited: before.inherited}
+	c := p.decision().After(before.Committee, seats)
+	c.Base, c.Proof, c.GuardedFrom, c.inherited = *p.base(), p, before.GuardedFrom, before.inherited
 	if !before.Protocol.Rules().RequestsPaidOnce {
 		c.GuardedFrom = c.Base.Slot + 1
 	}

@@ -14,12 +14,14 @@ type Genesis struct {
 	Validators []PublicKey `json:"validators"`
 	// BeginsIn is the version of the protocol in epoch 0, or 0 for FirstProtocol.
 	BeginsIn Protocol `json:"protocol,omitzero"`
+	// ServesFrom is the [Committee.OldestClient] of epoch 0, or 0 if that is its version.
+	ServesFrom Protocol `json:"oldest_client,omitzero"`
 	// BeginBy, if not 0, is the time from which validators refuse a first start. Founders that have been rebuilt hold just what new ones do.
 	BeginBy Expiry `json:"begin_by,omitzero"`
 	// Accounts is the number of opening accounts, and Supply the sum of their balances.
 	Accounts uint64 `json:"accounts"`
 	Supply   Amount `json:"supply"`
-	// FileHash is the plain SHA-256 of the file that lists them, and AccountsHash covers FileHash, BeginsIn, Unit and BeginBy.
+	// FileHash is the plain SHA-256 of the file that lists them, and AccountsHash covers FileHash, BeginsIn, ServesFrom, Unit and BeginBy.
 	// A genesis that names no version has the file's hash in AccountsHash. [Genesis.WithFile] sets both.
 	AccountsHash Hash `json:"accounts_hash"`
 	FileHash     Hash `json:"file_hash,omitzero"`
@@ -38,7 +40,7 @@ type Genesis struct {
 func (g Genesis) WithFile(sum Hash) Genesis {
 	g.AccountsHash, g.FileHash = sum, Hash{}
 	if g.BeginsIn != 0 {
-		covered := be.AppendUint32(sum[:], uint32(g.BeginsIn))
+		covered := be.AppendUint32(sum[:], packVersions(g.BeginsIn, g.ServesFrom))
 		if g.Unit != 0 {
 			covered = be.AppendUint64(covered, uint64(g.Unit))
 		}
@@ -89,10 +91,11 @@ func NewNetwork(g Genesis) (*Network, error) {
 	if g.BeginsIn != 0 && !g.HasFile(g.FileHash) {
 		return nil, errors.New("the genesis's accounts_hash does not cover its protocol and file_hash")
 	}
-	if g.BeginsIn > LatestProtocol {
-		return nil, fmt.Errorf("the chain began in version %d of the protocol, and this build implements only up to %d. Upgrade it", g.BeginsIn, LatestProtocol)
-	}
 	first := &Committee{Protocol: max(g.BeginsIn, FirstProtocol), inherited: g.InheritedSlot()}
+	first.OldestClient = cmp.Or(g.ServesFrom, first.Protocol)
+	if err := cmp.Or(checkVersions(first.Protocol, g.ServesFrom), first.ServesThisCode()); err != nil {
+		return nil, err
+	}
 	if g.BeginBy != 0 && !first.Protocol.Rules().DatedGenesis {
 		return nil, fmt.Errorf("in version %d of the protocol a genesis has no last day to begin", first.Protocol)
 	}

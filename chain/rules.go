@@ -1,9 +1,6 @@
 package chain
 
-import (
-	"fmt"
-	"time"
-)
+import "time"
 
 // A Protocol is a version of the rules of the chain. It changes only from one epoch to the next.
 type Protocol uint32
@@ -11,13 +8,15 @@ type Protocol uint32
 const (
 	// FirstProtocol is the version of a genesis that names none.
 	FirstProtocol Protocol = 1
+	// OldestLiveProtocol is the lowest in which nodes take payments. A chain in an earlier one can still be read, verified, exported and switched.
+	OldestLiveProtocol Protocol = 4
 	// LatestProtocol is the highest version that this code implements. New chains begin in it.
 	LatestProtocol Protocol = 5
 )
 
 // Rules are all that differs between versions of the protocol. Code asks them, and compares no version numbers.
 type Rules struct {
-	// OldestClient is the lowest version that a client must implement to read a chain of this version.
+	// OldestClient is the lowest that a [Committee.OldestClient] of this version may be.
 	OldestClient Protocol
 	// PartialPayments is the most payments in one partial block.
 	PartialPayments int
@@ -167,16 +166,8 @@ func version5(r *Rules) {
 }
 
 // Rules returns the rules of a version. A later version than this code implements gets
-// the latest rules, which are enough to read the proof of its epoch and to stop there.
+// the latest rules. They are enough for a client that the chain still serves, and for a node to stop there.
 func (p Protocol) Rules() Rules { return rules[min(int(p), len(rules)-1)] }
-
-// CheckSwitch says why no new act should lead from one version to another. It is no rule of the ledger, since chains have made such switches.
-func (p Protocol) CheckSwitch(next Protocol) error {
-	if to := next.Rules(); to.RequestsPaidOnce && !to.DeclinesUnguardedRequests && !p.Rules().RequestsPaidOnce {
-		return fmt.Errorf("a request could be paid on both sides of a switch from version %d of the protocol to %d, so go straight to %d", p, next, LatestProtocol)
-	}
-	return nil
-}
 
 // Version returns the committee's version of the protocol, or the first if there is no committee.
 func (c *Committee) Version() Protocol {

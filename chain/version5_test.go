@@ -16,12 +16,16 @@ func (s *sample) version5Vectors() object {
 		h.Sign(s.network.ID, s.validators[1])
 		headers = append(headers, object{"header": h, "encoded": Bytes(h.Append(nil))})
 	}
+	later := s.network.Genesis
+	later.ServesFrom = 5
+	later = later.InVersion(6)
 	declined := s.receipts[1]
 	declined.Reason = 200
 	return object{
 		"headers": headers, "later_reason": object{"receipt": declined, "leaf": declined.Leaf()},
-		"absence": s.absenceVectors(),
-		"place":   object{"seq": 7, "index": 262_143, "encoded": Bytes(AppendPlace(nil, 7, 262_143))},
+		"absence":       s.absenceVectors(),
+		"place":         object{"seq": 7, "index": 262_143, "encoded": Bytes(AppendPlace(nil, 7, 262_143))},
+		"later_genesis": object{"genesis": later, "chain_id": must(NewNetwork(later)).ID},
 	}
 }
 

@@ -26,8 +26,8 @@ func (lostError) Error() string {
 }
 func (lostError) Unwrap() error { return ErrExpired }
 
-// ErrOutdated means that the chain has moved to a version of the protocol that this library does not implement.
-var ErrOutdated = errors.New("this client is too old, so update it")
+// ErrOutdated means that the oldest client which the chain serves is later than this library.
+var ErrOutdated = chain.ErrOutdated
 
 // An EndedError has been verified against the operators' keys. It matches [ErrEnded] and [ErrInDoubt].
 type EndedError struct {

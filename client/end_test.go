@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"strings"
 	"sync"
@@ -437,17 +438,25 @@ func TestAnOldPurchaseStaysUndecidedWithoutANodeOfTheKeptSide(t *testing.T) {
 	})
 }
 
-func TestAClientRefusesAnEpochOfAVersionThatItDoesNotKnow(t *testing.T) {
+func TestAClientGoesByTheOldestClientThatTheChainNames(t *testing.T) {
+	const later = chain.LatestProtocol + 1
+	for oldest, outdated := range map[chain.Protocol]bool{0: true, later: true, chain.LatestProtocol: false} {
+		t.Run(fmt.Sprint(oldest), func(t *testing.T) { meetLaterVersion(t, later, oldest, outdated) })
+	}
+}
+
+func meetLaterVersion(t *testing.T, version, oldest chain.Protocol, outdated bool) {
 	onDisaster(t, func(t *testing.T, d *disaster) {
-		nodes := retrytest.StartArchives(t, 2, d.Network.Network.Genesis)
-		nodes.Restart = d.InVersion(chain.LatestProtocol+1, d.OrdinaryRestartProof(d.chosen.LatestLock(), 8))
+		nodes, restart := retrytest.StartArchives(t, 2, d.Network.Network.Genesis), d.OrdinaryRestartProof(d.chosen.LatestLock(), 8)
+		restart.Act.Change.(*chain.Restart).OldestClient = oldest
+		nodes.Restart = d.InVersion(version, restart)
 		nodes.Beginning = d.BeginningOf(nodes.Restart)
 		c, err := client.Connect(d.ctx, client.Config{DialContext: nodes.DialContext, URLs: nodes.URLs})
 		must(t, err)
 		defer c.Close()
 		nodes.ShowRestart(0)
 		_, _ = c.StatusOf(d.ctx, 0)
-		if _, err := c.Balance(d.ctx, d.Address(0), chain.Final); !errors.Is(err, client.ErrOutdated) || c.Network().Epoch != 0 {
+		if _, err := c.Balance(d.ctx, d.Address(0), chain.Final); errors.Is(err, client.ErrOutdated) != outdated || (c.Network().Epoch == 0) != outdated {
 			t.Errorf("in epoch %d it gives %v", c.Network().Epoch, err)
 		}
 	})

@@ -93,8 +93,7 @@ func (v *verifier) learn(answer *api.Epochs) error {
 	if next != known && !next.HasBegun(answer.Beginning) {
 		return fmt.Errorf("%w: nothing shows that the restart in epoch %d has begun", chain.ErrProof, next.Epoch)
 	}
-	if next.Protocol > chain.LatestProtocol {
-		err := fmt.Errorf("%w: the chain runs version %d of the protocol, and it implements only %d", ErrOutdated, next.Protocol, chain.LatestProtocol)
+	if err := next.ServesThisCode(); err != nil {
 		v.outdated.Store(&err)
 		return err
 	}

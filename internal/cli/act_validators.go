@@ -30,11 +30,12 @@ import (
 
 // editFlags say how the next committee differs from the last.
 type editFlags struct {
-	Remove   []chain.Validator            `placeholder:"N" help:"Remove a validator."`
-	Add      []string                     `placeholder:"KEY@HOST:PORT" help:"Add a validator, with its public key and peer address. It gets the lowest vacant number, counting those that this act removes."`
-	Rekey    byValidator[chain.PublicKey] `placeholder:"N=KEY" help:"Give a validator a new public key."`
-	Move     byValidator[string]          `placeholder:"N=HOST:PORT" help:"Give a validator a new peer address."`
-	Protocol chain.Protocol               `placeholder:"VERSION" help:"Switch to this version of the protocol (default: keep the present one)."`
+	Remove       []chain.Validator            `placeholder:"N" help:"Remove a validator."`
+	Add          []string                     `placeholder:"KEY@HOST:PORT" help:"Add a validator, with its public key and peer address. It gets the lowest vacant number, counting those that this act removes."`
+	Rekey        byValidator[chain.PublicKey] `placeholder:"N=KEY" help:"Give a validator a new public key."`
+	Move         byValidator[string]          `placeholder:"N=HOST:PORT" help:"Give a validator a new peer address."`
+	Protocol     chain.Protocol               `placeholder:"VERSION" help:"Switch to this version of the protocol (default: keep the present one)."`
+	OldestClient chain.Protocol               `placeholder:"VERSION" help:"Serve only clients of this version of the protocol or a later one (default: all that can read the chain)."`
 }
 
 // A byValidator is a flag that takes N=VALUE, once for each validator.
@@ -79,8 +80,11 @@ const (
 
 // newEpoch returns the epoch that the flags describe, if it can follow the committee.
 func (f *editFlags) newEpoch(number, lowest chain.Epoch, previous *chain.Committee) (chain.NewEpoch, error) {
-	next := chain.NewEpoch{Epoch: number, Protocol: cmp.Or(f.Protocol, previous.Protocol)}
-	if err := previous.Protocol.CheckSwitch(next.Protocol); err != nil {
+	next := chain.NewEpoch{Epoch: number, Protocol: cmp.Or(f.Protocol, previous.Protocol), OldestClient: f.OldestClient}
+	if oldest := max(previous.OldestClient, next.Protocol.Rules().OldestClient); f.OldestClient == 0 && next.Protocol > previous.Protocol && oldest < next.Protocol && next.Protocol <= chain.LatestProtocol {
+		next.OldestClient = oldest
+	}
+	if err := next.CheckSwitch(previous); err != nil {
 		return next, err
 	}
 	if number > lowest+maxEpochJump {
@@ -150,8 +154,8 @@ func (c *draftValidatorsCommand) Run(ctx context.Context, out io.Writer) error {
 	if change.NewEpoch, err = c.newEpoch(committee.Epoch+1, committee.Epoch+1, committee); err == nil {
 		_, err = change.Seats(committee)
 	}
-	if err == nil && len(change.Edits) == 0 && change.Protocol == committee.Protocol {
-		err = errors.New("name a change, with --add, --remove, --rekey, --move or --protocol")
+	if err == nil && len(change.Edits) == 0 && change.Protocol == committee.Protocol && change.OldestClient <= committee.OldestClient {
+		err = errors.New("name a change, with --add, --remove, --rekey, --move, --protocol or --oldest-client")
 		if c.Protocol != 0 {
 			err = fmt.Errorf("the chain already runs version %d of the protocol", c.Protocol)
 		}
@@ -320,10 +324,13 @@ func (c *draftRestartCommand) epochAfter(network *chain.Network, base *admin.Res
 		if err != nil {
 			return chain.NewEpoch{}, err
 		}
-		previous, repeated = &chain.Committee{Epoch: previous.Epoch, Protocol: base.Ending.Protocol, Seats: seats}, base.Ending.Edits
+		previous, repeated = base.Ending.After(previous, seats), base.Ending.Edits
+		previous.Epoch = network.Epoch
 	}
 	next, err := c.newEpoch(cmp.Or(c.Epoch, lowest+restartSkips), lowest, previous)
-	next.Edits = slices.Concat(repeated, next.Edits)
+	if next.Edits = slices.Concat(repeated, next.Edits); base.Ending != nil && next.Protocol == base.Ending.Protocol {
+		next.OldestClient = cmp.Or(next.OldestClient, base.Ending.OldestClient)
+	}
 	return next, err
 }
 
@@ -475,7 +482,7 @@ func (v *validatorsCommand) Run(ctx context.Context, out io.Writer) error {
 	if status.AsOf.Stale {
 		fmt.Fprintln(text, "WARNING: this is from a stale node, which may not have heard of the latest epoch.")
 	}
-	return show(out, v.JSON, map[string]any{"epoch": network.Epoch, "protocol": network.Protocol, "validators": network.Seats, "restart": restart, "stale": status.AsOf.Stale}, text.String())
+	return show(out, v.JSON, map[string]any{"epoch": network.Epoch, "protocol": network.Protocol, "oldest_client": network.OldestClient, "validators": network.Seats, "restart": restart, "stale": status.AsOf.Stale}, text.String())
 }
 
 func describeRestart(r *api.Restart) string {

@@ -182,7 +182,6 @@ func (r *request) parse(message []byte) *api.Error {
 }
 
 func (c *call) admit(m method, known bool, inFlight int64) *api.Error {
-	c.noteOpening()
 	switch {
 	case !c.take(c.cost(m.costAt(c.caller.source.limits.rate))):
 		return c.overRate()
@@ -192,7 +191,7 @@ func (c *call) admit(m method, known bool, inFlight int64) *api.Error {
 	if err := c.checkRoom(inFlight); err != nil {
 		return err
 	}
-	if err := c.admitRelease(); err != nil {
+	if err := c.refuseOldCaller(); err != nil {
 		return err
 	}
 	switch {

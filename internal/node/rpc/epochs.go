@@ -49,8 +49,8 @@ func (c *call) replyEpochs(p *api.EpochsParams, kept *chain.Ancestor, keptLater 
 	begun, beginning := c.server.Replica.Epochs.ForReaders()
 	proofs, heldBack := begun.ProofsAfter(p.After), chain.EpochProofs(nil)
 	// A client of an earlier version would misread payments, or go on believing the validators that a restart removes.
-	if len(proofs) > 0 && begun.Protocol.Rules().OldestClient > max(p.Protocol, chain.FirstProtocol) {
-		return tooOld(begun.Protocol, "which the parameter `protocol` must claim")
+	if len(proofs) > 0 && begun.OldestClient > max(p.Protocol, chain.FirstProtocol) {
+		return tooOld(begun.Committee, "the parameter `protocol`")
 	}
 	if begun.Epoch < network.Epoch {
 		heldBack = network.ProofsAfter(0)
@@ -59,7 +59,7 @@ func (c *call) replyEpochs(p *api.EpochsParams, kept *chain.Ancestor, keptLater 
 		Kept: kept, KeptLater: keptLater, Beginning: beginning, HeldBack: heldBack, History: c.history(p),
 		Ending: encodeEnding(c.server.Replica.Epochs.LockedEnding()), Log: c.logEnd(),
 		Lock: lock, Succession: append([]*chain.Act{}, c.server.Replica.Epochs.Succession()...),
-		RestartEpoch: c.server.Replica.Epochs.RestartEpoch(), Epoch: network.Epoch, Protocol: network.Protocol, Validators: network.Seats,
+		RestartEpoch: c.server.Replica.Epochs.RestartEpoch(), Epoch: network.Epoch, Protocol: network.Protocol, OldestClient: network.OldestClient, Validators: network.Seats,
 		Proofs: append([]*chain.EpochProof{}, proofs...), AsOf: c.asOfHead(),
 	}
 	if end := c.server.Replica.Ending().End(); end != nil {
@@ -68,10 +68,6 @@ func (c *call) replyEpochs(p *api.EpochsParams, kept *chain.Ancestor, keptLater 
 		}
 	}
 	return c.reply(answer)
-}
-
-func tooOld(present chain.Protocol, why string) *api.Error {
-	return api.Errorf(api.CodeInvalidRequest, "this client is too old, so update it: the chain runs version %d of the protocol, %s", present, why)
 }
 
 // history returns nil unless it was asked for, since it reads the disk.

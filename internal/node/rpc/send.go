@@ -118,7 +118,7 @@ func (s *server) decodePayment(encoded []byte) (*chain.Payment, *api.Error) {
 
 // checkPayment refuses what cannot execute as the chain stands.
 func (c *call) checkPayment(payment *chain.Payment) *api.Error {
-	if refusal := c.refuseOldSender(); refusal != nil {
+	if refusal := c.refuseUnstatedSender(); refusal != nil {
 		return refusal
 	}
 	if refusal := checkInEpoch(c.server.Replica.Network(), payment); refusal != nil {

@@ -32,9 +32,6 @@ func (c *call) subscribe(p *api.SubscribeParams) *api.Error {
 	if _, refusal := c.server.kept(p.AfterEnd); refusal != nil {
 		return refusal
 	}
-	if refusal := c.refusePreviousTill(p); refusal != nil {
-		return refusal
-	}
 	c.session.subscriber.InCrowd = c.caller.source.isCrowd()
 	s, err := c.session.subscriber.Subscribe(p)
 	if refusal, ok := errors.AsType[*api.Error](err); ok {
@@ -42,7 +39,7 @@ func (c *call) subscribe(p *api.SubscribeParams) *api.Error {
 	} else if err != nil {
 		return c.unreadable(err)
 	}
-	s.Require(c.server.withReleaseCheck(&c.session.release, c.permit))
+	s.Require(c.server.withVersionCheck(c.session.version, c.permit))
 	// No event may overtake the answer, which in a batch waits for the other calls.
 	c.answered = func() {
 		if c.server.running.join() {

@@ -130,7 +130,7 @@ type session struct {
 	socket     *socket.Socket
 	subscriber *stream.Subscriber
 	compact    compactSends
-	release    clientRelease
+	version    clientVersion
 }
 
 // awaitRoom keeps the node from reading more from a client that does not read its answers. It reports whether to go on.
@@ -157,7 +157,7 @@ func (s *server) serveSocket(w http.ResponseWriter, r *http.Request) {
 	}
 	session := s.newSession(opened, from.source)
 	offered := strings.Join(r.Header.Values("Sec-WebSocket-Protocol"), ",")
-	session.release.noteSubprotocols(offered)
+	session.version = clientVersionOf(offered)
 	session.subscriber.Compact = opened.Binary() && strings.Contains(offered, compact.EventsSubprotocol)
 	greeting := api.GreetingOf(offered)
 	viewer := s.guard.viewerOf(r)

@@ -254,7 +254,7 @@ func (c *Core) refuseEarlyProtocol(change *chain.SetValidators) *api.Error {
 	if change.Protocol <= c.Network.Protocol {
 		return nil
 	}
-	if err := c.Network.Protocol.CheckSwitch(change.Protocol); err != nil {
+	if err := change.CheckSwitch(c.Network.Committee); err != nil {
 		return api.Refusef(api.CodeActNotAllowed, "%v", err)
 	}
 	var lacking []int

@@ -93,6 +93,9 @@ func (s *Source) Draft(terms Terms, inheritance io.Writer) (*chain.Network, erro
 	root, _ := manifest.Root(s.Base().Hash)
 	next := parent.Genesis
 	next.Unit, next.BeginBy = governance.Unit, 0
+	if next.ServesFrom = 0; parent.OldestClient < parent.Protocol {
+		next.ServesFrom = parent.OldestClient
+	}
 	next = next.InVersion(max(parent.Protocol, oldestProtocol)) // Only the operators switch, since that can shut programs out.
 	next.Validators, next.Operators = terms.Validators, operators
 	next.Supply, next.Reserve, next.FreeAccountsPerDay = governance.Supply, governance.Reserve, governance.FreeAccountsPerDay

@@ -61,6 +61,9 @@ func Build(terms chain.Genesis, accounts []chain.Account) (*Genesis, error) {
 }
 
 func assemble(terms chain.Genesis, rows []byte) (*Genesis, error) {
+	if terms.BeginsIn > chain.LatestProtocol {
+		return nil, fmt.Errorf("the chain began in version %d of the protocol, and this build implements only up to %d. Upgrade it", terms.BeginsIn, chain.LatestProtocol)
+	}
 	opening, err := ledger.NewOpening(rows)
 	if err != nil {
 		return nil, err

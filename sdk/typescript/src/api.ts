@@ -60,6 +60,8 @@ export interface Genesis {
   accounts_hash: Hex;
   /** The version of the protocol in epoch 0, which is 1 if it is left out. `accounts_hash` covers it and `file_hash`. */
   protocol?: number;
+  /** The oldest client that epoch 0 serves, if that is earlier than its version. `accounts_hash` covers it too. */
+  oldest_client?: number;
   file_hash?: Hex;
   /** The currency's first smallest unit, if it has one. `accounts_hash` covers it too. */
   unit?: Amount;

@@ -118,7 +118,8 @@ function editKeys(reader: ActReader, previous: Committee["keys"]): (Hex | undefi
 /** Returns the committee that a proof establishes, given a network that ends with the epoch of its base. */
 function nextCommittee(before: Network, proof: EpochProof): Committee {
   const [previous, base, reader] = [before.committee, proof.headers.at(-1)!, new ActReader(proof.act)];
-  const [epoch, protocol, draftedUnder] = [reader.number(4), reader.number(4), reader.hex(32)];
+  const [epoch, named, protocol, draftedUnder] = [reader.number(4), reader.number(2), reader.number(2), reader.hex(32)];
+  const oldestClient = named || (protocol === previous.protocol ? previous.oldestClient : protocol);
   const keys = editKeys(reader, previous.keys);
   const { operators, succession, successionHash } = operatorsAfter(before, proof.succession ?? []);
   if (successionHash !== draftedUnder) throw new ProofError(`the act of epoch ${epoch} names another succession`);
@@ -161,6 +162,7 @@ function nextCommittee(before: Network, proof: EpochProof): Committee {
   const committee = {
     epoch,
     protocol,
+    oldestClient,
     keys,
     base: { seq: base.seq, block: base.block, part: base.part, hash: base.hash },
     baseSlot: base.slot,
@@ -223,7 +225,7 @@ export function followEpochs(network: Network, proofs: EpochProof[], check?: (ne
       throw new ProofError("the restart is approved by operators who have been replaced");
     }
     check?.(next);
-    if (next.committee.protocol > LATEST_PROTOCOL) throw new OutdatedError(next.committee.protocol);
+    if (next.committee.oldestClient > LATEST_PROTOCOL) throw new OutdatedError(next.committee.protocol);
     network.committees = next.committees;
   });
 }

@@ -334,7 +334,7 @@ export class LostError extends ExpiredError {
   override message = `${this.id} is lost: its chain has ended, and the successor has not kept it`;
 }
 
-/** The chain runs a version of the protocol that this library does not implement. */
+/** The oldest client that the chain serves is later than this library. */
 export class OutdatedError extends ProofError {
   override name = "OutdatedError";
 

@@ -15,6 +15,8 @@ export const MAX_EPOCH = 4095;
 export interface Committee {
   epoch: number;
   protocol: number;
+  /** The lowest version that a client must implement to be served. */
+  oldestClient: number;
   /** By validator. A seat whose validator was removed has none. */
   keys: readonly (Hex | undefined)[];
   /** The last partial block before the epoch, and its slot. */
@@ -57,13 +59,24 @@ export class Network {
     if (validators.length < 1 || validators.length > MOST_VALIDATORS || new Set(validators).size < validators.length) {
       throw new MalformedError(`a genesis needs 1 to ${MOST_VALIDATORS} validators with distinct keys`);
     }
-    const { protocol = 1, file_hash = accounts_hash } = genesis;
-    const covered = [bytes32(file_hash), u32(protocol), ...(genesis.unit ? [millionths(genesis.unit)] : [])];
+    const { protocol = 1, oldest_client = 0, file_hash = accounts_hash } = genesis;
+    const covered = [
+      bytes32(file_hash),
+      u32(oldest_client * 2 ** 16 + protocol),
+      ...(genesis.unit ? [millionths(genesis.unit)] : []),
+    ];
     if (genesis.begin_by) covered.push(u32(genesis.begin_by));
-    if (("protocol" in genesis || covered.length > 2) && toHex(hash(Tag.genesis, ...covered)) !== accounts_hash) {
+    if (
+      ("protocol" in genesis || oldest_client || covered.length > 2) &&
+      toHex(hash(Tag.genesis, ...covered)) !== accounts_hash
+    ) {
       throw new MalformedError("the genesis's accounts_hash does not cover its protocol and file_hash");
     }
-    if (protocol > LATEST_PROTOCOL) throw new OutdatedError(protocol);
+    if (!(Number.isInteger(oldest_client) && protocol >= (oldest_client || 1) && protocol < 2 ** 16)) {
+      throw new MalformedError("the genesis names no version of the protocol");
+    }
+    const oldestClient = oldest_client || protocol;
+    if (oldestClient > LATEST_PROTOCOL) throw new OutdatedError(protocol);
     const name = utf8ToBytes(genesis.name);
     const keys = join(u32(validators.length), ...validators.map(bytes32));
     const opening = join(u64(accounts), millionths(supply), bytes32(accounts_hash));
@@ -74,7 +87,9 @@ export class Network {
       hash(Tag.genesis, u32(name.length), name, keys, opening, money, operators, parentage(genesis)),
     );
     const base = { seq: 0, block: 0, part: 5, hash: this.chainId };
-    this.committees = [{ epoch: 0, protocol, keys: validators, base, baseSlot: 0, restart: false, succession: [] }];
+    this.committees = [
+      { epoch: 0, protocol, oldestClient, keys: validators, base, baseSlot: 0, restart: false, succession: [] },
+    ];
   }
 
   /** Takes the genesis of a network with the same id, if that names the version which this one's has left out. */

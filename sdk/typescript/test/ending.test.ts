@@ -192,10 +192,14 @@ test("an old purchase stays undecided unless a node shows what was kept", async 
   }
 });
 
-test("a client refuses an epoch of a version that it does not know", () => {
+test("a client goes by the oldest client that the chain names", () => {
   const validators = vectors.keys.validators.map(({ seed }: { seed: string }) => sdk.Key.fromSeed(seed));
   const proofIn = (protocol: number) =>
     signRestart(network, settled("final").proof, operators, validators, { protocol });
   sdk.followEpochs(new sdk.Network(network.genesis), [proofIn(2)]);
   assert.throws(() => sdk.followEpochs(new sdk.Network(network.genesis), [proofIn(99)]), sdk.OutdatedError);
+  const [serving, later] = [(oldest: number) => proofIn(oldest * 2 ** 16 + 99), new sdk.Network(network.genesis)];
+  assert.throws(() => sdk.followEpochs(later, [serving(98)]), sdk.OutdatedError);
+  sdk.followEpochs(later, [serving(5)]);
+  assert.deepEqual([later.committee.protocol, later.committee.oldestClient], [99, 5]);
 });

@@ -232,3 +232,9 @@ test("a reason of a later version is checked by its number, and shown as a decli
     assert.throws(() => receiptLeaf({ ...receipt, reason }), sdk.ProofError);
   }
 });
+
+test("a genesis of a later version may still serve this library", () => {
+  const { genesis, chain_id } = vectors.version_5.later_genesis;
+  assert.equal(new sdk.Network(genesis).chainId, chain_id);
+  assert.throws(() => new sdk.Network({ ...genesis, oldest_client: undefined }), sdk.MalformedError);
+});

@@ -13,7 +13,6 @@ import (
 	"kestrel/api"
 	"kestrel/api/compact"
 	"kestrel/chain"
-	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/lab/rpctest"
 	"kestrel/internal/node/rpc"
@@ -63,12 +62,6 @@ func (c *bareClient) call(method, params string) string {
 	return c.await(fmt.Sprintf(`"id":%d,`, c.lastID))
 }
 
-func (c *bareClient) open(params string) *bareClient {
-	wantWords(c.t, c.call(api.MethodNetwork, params), served)
-	wantWords(c.t, c.call(api.MethodStatus, ""), served)
-	return c
-}
-
 func wantWords(t testing.TB, message, words string) {
 	t.Helper()
 	if !strings.Contains(message, words) {
@@ -80,55 +73,35 @@ func (f *fixture) tillsSubscription() string {
 	return fmt.Sprintf(`"from_seq":1,"signed":true,"accounts":["%v"]`, f.Address(1))
 }
 
-func TestTheSwitchStopsOldClientsBeforeTheirNextReceipt(t *testing.T) {
-	memnet.Test(t, func(t *testing.T) {
-		f := startIn(t, 2)
-		oldGo, oldSDK, later := f.offering(compact.Subprotocol), f.offering(), f.offering(socket.TextOnly, compact.EventsSubprotocol)
-		for _, c := range []*bareClient{oldGo, oldSDK, later} {
-			wantWords(t, c.open("").call(api.MethodSubscribe, f.tillsSubscription()), served)
-		}
-		plain := f.offering()
-		wantWords(t, plain.call(api.MethodSubscribe, f.tillsSubscription()), served)
+func claiming(version chain.Protocol) string { return fmt.Sprint(api.VersionSubprotocol, version) }
 
-		f.node.FinalizeActs(f.Act(0, &chain.SetValidators{NewEpoch: chain.NewEpoch{Epoch: 1, Protocol: 3}}))
+func TestTheSwitchStopsOldLibrariesBeforeTheirNextReceipt(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := startIn(t, 4)
+		old, present, plain := f.offering(socket.TextOnly, claiming(4)), f.offering(socket.TextOnly, claiming(5)), f.offering()
+		send := func(c *bareClient) string {
+			return c.call(api.MethodSend, fmt.Sprintf(`"payment":"%#x"`, f.Signed(f.Purchase(0, 2, 5))[0].Append(nil)))
+		}
+		for _, c := range []*bareClient{old, present, plain} {
+			wantWords(t, send(c), served)
+			wantWords(t, c.call(api.MethodSubscribe, f.tillsSubscription()), served)
+		}
+		for _, unstated := range [][]string{{compact.Subprotocol}, {socket.TextOnly, compact.EventsSubprotocol}} {
+			wantWords(t, send(f.offering(unstated...)), tooOld)
+		}
+
+		f.node.FinalizeActs(f.Act(0, &chain.SetValidators{NewEpoch: chain.NewEpoch{Epoch: 1, Protocol: 5}}))
+		f.node.EnterEpoch()
 		f.node.Finalize(f.Purchase(0, 1, 5))
-		for c, want := range map[*bareClient]string{oldGo: tooOld, oldSDK: "connect again", later: `"receipts":[`, plain: `"receipts":[`} {
+		for c, want := range map[*bareClient]string{old: tooOld, present: `"receipts":[`, plain: `"receipts":[`} {
 			wantWords(t, c.await(`"receipts":[`, `"ended"`), want)
 		}
-		for c, want := range map[*bareClient]string{oldGo: tooOld, oldSDK: hungUp, later: served, plain: served} {
+		for c, want := range map[*bareClient]string{old: tooOld, present: served, plain: served} {
 			wantWords(t, c.call(api.MethodStatus, ""), want)
-		}
-
-		again := f.offering().open("")
-		wantWords(t, again.call(api.MethodEpochs, `"protocol":2`), tooOld)
-		wantWords(t, again.call(api.MethodEpochs, `"protocol":3`), served)
-	})
-}
-
-func TestAChainThatBeganInVersion3RefusesOldClients(t *testing.T) {
-	memnet.Test(t, func(t *testing.T) {
-		f := startIn(t, 3)
-		wantWords(t, f.offering(compact.Subprotocol).call(api.MethodNetwork, ""), tooOld)
-		wantWords(t, f.offering(compact.Subprotocol, socket.TextOnly).call(api.MethodNetwork, ""), served)
-		for opening, want := range map[string]string{"": tooOld, `"successor":true`: served} {
-			wantWords(t, f.offering().open(opening).call(api.MethodSubscribe, f.tillsSubscription()), want)
-		}
-	})
-}
-
-func TestTheSwitchToVersion4StopsTheSendsOfOlderLibraries(t *testing.T) {
-	memnet.Test(t, func(t *testing.T) {
-		f := startIn(t, 3)
-		old, plain := f.offering(socket.TextOnly, compact.EventsSubprotocol), f.offering()
-		present := f.offering(socket.TextOnly, api.VersionSubprotocol+"4", compact.EventsSubprotocol)
-		send := func(c *bareClient) string {
-			return c.call(api.MethodSend, fmt.Sprintf(`"payment":"%#x"`, f.Signed(f.Purchase(0, 1, 5))[0].Append(nil)))
-		}
-		wantWords(t, send(old), served)
-		f.node.FinalizeActs(f.Act(0, &chain.SetValidators{NewEpoch: chain.NewEpoch{Epoch: 1, Protocol: 4}}))
-		for c, want := range map[*bareClient]string{old: tooOld, plain: served, present: served} {
 			wantWords(t, send(c), want)
 		}
+		wantWords(t, plain.call(api.MethodEpochs, `"protocol":4`), tooOld)
+		wantWords(t, plain.call(api.MethodEpochs, `"protocol":5`), `"oldest_client":5`)
 	})
 }
 
@@ -142,23 +115,13 @@ func TestACursorWithATillsMarkStillResumes(t *testing.T) {
 	})
 }
 
-// In a chain's first epoch, the SDK of 0.1.0 makes only the calls that docs/api.md has any client make.
-func TestKnownIssueAnOldSDKFollowsAChainThatBeganInVersion3(t *testing.T) {
-	for _, version := range []chain.Protocol{3, 4} {
-		memnet.Run(t, fmt.Sprint("version ", version), func(t *testing.T) {
-			answer := startIn(t, version).offering().open("").call(api.MethodSubscribe, "")
-			knownissue.Expect(t, "it is given receipts that it may misread", strings.Contains(answer, served))
-		})
-	}
-}
-
 func TestSubprotocolsOnSeveralLinesCountAsOneList(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
-		f, lines := startIn(t, 3), http.Header{}
+		f, lines := startIn(t, 5), http.Header{}
 		lines.Add("Sec-WebSocket-Protocol", compact.Subprotocol)
-		lines.Add("Sec-WebSocket-Protocol", socket.TextOnly)
+		lines.Add("Sec-WebSocket-Protocol", claiming(4))
 		f.web = &http.Client{Transport: replacingHeaders{f.web.Transport, lines}}
-		wantWords(t, f.offering(compact.Subprotocol).call(api.MethodNetwork, ""), served)
+		wantWords(t, f.offering(compact.Subprotocol).call(api.MethodNetwork, ""), tooOld)
 	})
 }
 
