@@ -64,11 +64,6 @@ func (p *Posting) Credits() bool { return p.Type == Moved || p.Type == Issued ||
 // A loop that spends nanoseconds on each receipt asks this before it asks for the legs.
 func (r *Receipt) IsPlain() bool { return r.Details.IsZero() && r.Act == nil }
 
-// NeedsItsPostings reports whether the payment did something else than move its amount from its payer to its payee.
-func (r *Receipt) NeedsItsPostings() bool {
-	return r.Outcome == Paid && (r.Total() != r.Amount || r.IsCapture())
-}
-
 // Legs yields the movements that the payment asked for, whatever its outcome. They name every account that it concerns.
 func (r *Receipt) Legs() iter.Seq[Posting] {
 	return func(yield func(Posting) bool) { r.yieldLegs(true, yield) }

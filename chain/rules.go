@@ -33,20 +33,12 @@ type Rules struct {
 	// OneHistory says that no lock has been given up since the chain reached this version, and that none will be.
 	// So a forced restart is invalid, and a fork in an epoch of an earlier version has been resolved.
 	OneHistory bool
-	// AnswersProbes says that a validator whose build implements the version takes probes of a link's speed, whatever version the chain runs.
-	AnswersProbes bool
-	// LargePackets says that validators may send each other datagrams of jumbo size.
-	LargePackets bool
 	// RequestsPaidOnce says that of the purchases whose salt marks a request, only one can pay each request.
 	RequestsPaidOnce bool
 	// Payouts says that a purchase can be a row of a payout.
 	Payouts bool
-	// ValidatorsBackOff says that a validator on a thin link may ask the others, in its statuses, to send it fewer sub-blocks.
-	ValidatorsBackOff bool
 	// MarkerLifetime is how long a validator may be stopped, and still prove that its disk is current.
 	MarkerLifetime time.Duration
-	// ColdStartOrders says that every validator takes part in an order to resume the chain, and saves the freeze that follows it.
-	ColdStartOrders bool
 	// Sales says that a purchase may have the terms of a [Sale], and Holds that it may be a hold, a capture or a release.
 	Sales, Holds bool
 	// AccountKeys says that an account may have other keys than its first, and a guardian, and that headers commit to signers.
@@ -130,10 +122,6 @@ func version3(r *Rules) {
 	r.Payouts = true
 	r.P256 = true
 	r.Freezes = true
-	r.ValidatorsBackOff = true
-	r.AnswersProbes = true
-	r.LargePackets = true
-	r.ColdStartOrders = true
 }
 
 func version4(r *Rules) {

@@ -8,7 +8,6 @@ import (
 
 	"kestrel/chain"
 	"kestrel/client"
-	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/node/rpc"
 )
@@ -46,16 +45,6 @@ func TestAProgramThatKnowsNoDetailsCannotReadASavedSplit(t *testing.T) {
 			equal(t, restored, purchase)
 		}
 	}
-}
-
-func TestKnownIssueASplitInPlainJSONReadsAsAnotherPurchaseWithoutItsDetails(t *testing.T) {
-	terms, err := chain.Purchase{Payee: cafe, Amount: 10, Expiry: 5, Salt: chain.Salt{1}}.WithSale(chain.Sale{Parts: []chain.Part{{Payee: chain.Address{7}, Amount: 1}}})
-	must(t, err)
-	split, read := client.Purchase{ChainID: chain.Hash{1}, Purchase: terms}, client.Purchase{}
-	saved, err := json.Marshal(split)
-	must(t, err)
-	err = json.Unmarshal([]byte(strings.Replace(string(saved), `"details"`, `"unknown"`, 1)), &read)
-	knownissue.Expect(t, "nothing stops a program that skips the details", err == nil && read.ID() != split.ID() && !strings.Contains(string(saved), chain.DetailsMark))
 }
 
 func TestAStructThatEmbedsAPurchaseKeepsItsOtherFields(t *testing.T) {

@@ -16,6 +16,7 @@ import (
 	"github.com/alecthomas/kong"
 	"golang.org/x/sync/errgroup"
 
+	"kestrel/chain"
 	"kestrel/internal/node/daemon"
 	"kestrel/internal/node/rpc"
 	"kestrel/internal/state/genesis"
@@ -50,7 +51,6 @@ type nodeFlags struct {
 	DebugListen string     `placeholder:"HOST:PORT" help:"Serve Go's profiles on this private address."`
 	Limits      rpc.Limits `embed:"" prefix:"limit-" group:"Limits on clients (0 is the default)"`
 	memoryFlags
-	retiredFlags
 	// Each plugin is a NodePlugin.
 	kong.Plugins
 }
@@ -66,7 +66,7 @@ func (f *nodeFlags) run(ctx context.Context, retain time.Duration, node func(con
 	if err := errors.Join(f.Limits.Check(), checkAddresses("--metrics-listen", f.MetricsListen), checkAddresses("--debug-listen", f.DebugListen)); err != nil {
 		return wrongSettings(err)
 	}
-	f.warnOfRetired(s.Log)
+	s.OldestProtocol = chain.OldestLiveProtocol
 	f.warnOfShortage(s.Log)
 	s.Trusted, s.ConfirmRetain = f.Trusted, f.ConfirmRetain
 	if s.Access, err = f.access(); err != nil {

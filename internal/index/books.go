@@ -16,11 +16,7 @@ func (f *follower) Balances(ctx context.Context, accounts []chain.Address) (api.
 	if nodes == nil {
 		return api.Balances{}, client.ErrStale
 	}
-	balances, err := nodes.Balances(ctx, accounts)
-	if lacksBalances(err) {
-		return firstBalance(ctx, nodes, accounts[0])
-	}
-	return balances, err
+	return nodes.Balances(ctx, accounts)
 }
 
 // keepBooks is no part of tidy, whose chores can take seconds: queries add up whatever it has yet to count.

@@ -31,5 +31,5 @@ func (db *DB) UnsealedUpTo(ctx context.Context, seq uint64) (at chain.Position, 
 }
 
 // OnlySealed makes the view count no more as final than is sealed, so that every expiry in it rests on a seal too.
-// Other views call sealed payments final, since clients of the previous release know no such level.
+// Other views call sealed payments final.
 func (v *View) OnlySealed() { v.Final, v.FinalTime, v.onlySealed = v.Sealed, v.SealedTime, true }

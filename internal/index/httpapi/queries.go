@@ -94,7 +94,7 @@ func (q *queries) run(p *params, prepare func(context.Context) error, run query)
 		}
 		return err
 	})
-	return answer, cmp.Or(q.checkConflict(r), err, checkReadable(r, answer))
+	return answer, cmp.Or(q.checkConflict(r), err)
 }
 
 // healthOf returns the worse of the healths from before and after a snapshot was taken. The first may be old, since

@@ -131,7 +131,7 @@ func wellFormed(id chain.ID, r *history.Reply) bool {
 			scope = api.ScopePurchase
 		}
 	case api.StateDropped:
-		return good && (r.Scope == "" || r.Scope == api.ScopeSend) // The previous release gives the latter.
+		return good && (r.Scope == "" || r.Scope == api.ScopeSend) // Histories of 0.1.0 have the latter.
 	case api.StateExpired:
 		scope = api.ScopePurchase
 	case api.StatePending, api.StateUnknown:

@@ -4,8 +4,6 @@ import (
 	"bufio"
 	"context"
 	"fmt"
-	"io"
-	"net/http"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -14,8 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"kestrel/chain"
 	"kestrel/internal/lab/history"
-	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/wait"
 )
 
@@ -34,13 +32,13 @@ func startWithASplit(t *testing.T) *devnet {
 	return network
 }
 
-func TestAChainThatBeganInVersion3RefusesThePreviousRelease(t *testing.T) {
+func TestAChainThatBeganInThisReleaseRefusesThePreviousRelease(t *testing.T) {
 	previous := previousRelease(t)
 	network := startWithASplit(t)
 	n := &releasedNetwork{t: t, previous: previous, dir: network.Dir}
 	request := n.mustRun(program, "request", "--to", upgradeShop.String(), "--amount", "1", "--node", network.Readers[0])
 	n.expectRefusals(network.Readers[0], strings.TrimSpace(request))
-	n.expectRefusal("statement", "keys/account-2.key", "--index", network.Index)
+	n.await(",99.00,", previous, "statement", "keys/account-2.key", "--index", network.Index)
 
 	index := exec.CommandContext(t.Context(), previous, "index", "--listen", "127.0.0.1:0", "--database", filepath.Join(t.TempDir(), "index.db"), "--node", network.Readers[0])
 	index.Dir = t.TempDir()
@@ -62,7 +60,7 @@ func TestTheSwitchGivesThePreviousReleasesWalletsNoFalseVerdict(t *testing.T) {
 	for _, name := range founders {
 		n.restart(name, program, syscall.SIGTERM, history.DoKill)
 	}
-	n.draft(program, "act", "draft", "validators", "--protocol", "4", "--out", "change.act", "--node", n.urls(founders...))
+	n.draft(program, "act", "draft", "validators", "--protocol", fmt.Sprint(chain.LatestProtocol), "--out", "change.act", "--node", n.urls(founders...))
 	results := n.payAcross(func() { n.await("", program, n.submission()...) })
 
 	// Whatever a lane had accepted before this is final too.
@@ -77,20 +75,6 @@ func TestTheSwitchGivesThePreviousReleasesWalletsNoFalseVerdict(t *testing.T) {
 		}
 	}
 	t.Log(counts)
-}
-
-func TestAChainOfThePreviousReleaseIsNotSwitchedToVersion3(t *testing.T) {
-	n := startReleasedNetwork(t)
-	for _, name := range founders {
-		n.restart(name, program, syscall.SIGTERM, history.DoKill)
-	}
-	draft := []string{"act", "draft", "validators", "--protocol", "3", "--node", n.urls(founders...), "--out"}
-	n.draft(n.previous, append(draft, "change.act")...)
-	for _, arguments := range [][]string{append(draft, "other.act"), n.submission()} {
-		if output, err := n.run(program, arguments...); err == nil || !strings.Contains(output, "go straight to 4") {
-			t.Errorf("%q gives %v:\n%s", arguments, err, output)
-		}
-	}
 }
 
 type payResult struct {
@@ -151,18 +135,6 @@ func TestThePreviousReleasePaysAtAPrivateNodeBeforeTheSwitch(t *testing.T) {
 	old("final", "pay", request, "--key", "keys/account-0.key")
 	old("is private", "receipt", request)
 	old("final: 2.00", "receipt", request, "--node-token", "shop.token")
-}
-
-// The SDKs of 0.1.0 and 0.2.0 send an index the same bytes, and only the later one reads `postings`.
-func TestKnownIssueAnIndexListsASplitToAnOldSDK(t *testing.T) {
-	request := must(http.NewRequestWithContext(t.Context(), http.MethodGet, startWithASplit(t).Index+"/v1/accounts/"+upgradeShop.String()+"/payments", nil))
-	request.Header = http.Header{"Accept": {"*/*"}, "User-Agent": {"node"}}
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer response.Body.Close()
-	knownissue.Expect(t, "the list has the split", strings.Contains(string(must(io.ReadAll(response.Body))), `"postings"`))
 }
 
 // expectRefusals has the previous release's wallet, till and bookkeeper try a node.

@@ -18,7 +18,7 @@ import (
 
 const (
 	// The previous release's load cannot be told to finish, so it runs in shifts of this length.
-	loadShift = 50 * time.Second
+	loadShift = 12 * time.Second
 	// loadAfterSteps is the least time for which the load outlasts the steps.
 	loadAfterSteps = 5 * time.Second
 )

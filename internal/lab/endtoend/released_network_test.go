@@ -39,16 +39,11 @@ func previousRelease(t *testing.T) string {
 	return previous
 }
 
-// startReleasedNetwork starts one, and switches it to version 2, as that release's runbook says.
 func startReleasedNetwork(t *testing.T) *releasedNetwork {
 	n := prepareNetwork(t, previousRelease(t))
-	for _, name := range founders {
-		n.mustRun(n.previous, "disk", "init", "--genesis", "genesis", "--data", name)
-	}
 	n.startAll()
+	n.await("", n.previous, "resume", "--first", "--data", "v0")
 	n.awaitAll()
-	n.draft(n.previous, "act", "draft", "validators", "--protocol", "2", "--out", "change.act", "--node", n.urls(founders...))
-	n.mustRun(n.previous, n.submission()...)
 	return n
 }
 

@@ -1,6 +1,7 @@
 package endtoend
 
 import (
+	"encoding/json"
 	"fmt"
 	"os"
 	"strings"
@@ -8,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/lab/history"
 )
@@ -15,37 +17,109 @@ import (
 // switchStep is the one step of the runbook that TestRunbook leaves to this file.
 const switchStep = "Switch to a new version of the protocol"
 
-// A network of the previous release is rolled to this build under load. The load is the previous release's too, until the switch shuts that out.
+// previousProtocol is the version in which the previous release's chains begin.
+const previousProtocol = chain.LatestProtocol - 1
+
+// A network of the previous release with an archive, a bucket and an index is rolled to this build under that release's load, and then switched under this build's.
 func TestUpgradeFromThePreviousRelease(t *testing.T) {
 	n := startReleasedNetwork(t)
-	previous := n.previous
-	n.underLoad(func() { n.rollFrom(2) }, n.switchVersion)
+	old, bucket, hooks := n.previous, n.startArchive(), n.addWebhooks()
+	n.firstLoad = []string{"--mix", "retail"} // It leaves standings behind. It can run only once, since it needs accounts without added keys.
+	n.underLoad(func() {
+		n.offload(old, bucket)
+		n.offload(program, bucket)
+		n.restart("a0", old, syscall.SIGKILL, history.DoWipe) // It must be able to start from what this build has saved.
+		n.roll()
+		n.restart("a0", program, syscall.SIGKILL, history.DoKill)
+		n.await("from the genesis", old, "verify", "--genesis", "genesis", "--node", n.urls("v0"))
+	}, func() {
+		n.switchVersion()
+		n.restart("v3", program, syscall.SIGKILL, history.DoKill) // It replays the switch.
+		n.offload(program, bucket)
+	})
 
 	n.await("program is too old", program, "status", "--node", n.urls("r1"))
 	n.restart("r1", program, syscall.SIGTERM, history.DoKill)
-	sales := []string{n.sell(program, "r0"), n.sell(program, "r1")}
-	n.expectRefusals(n.urls("r1"), sales[0])
+	sale := n.sell(program, "r1")
+	n.expectRefusals(n.urls("r1"), sale)
+	n.expectRefusal("balance", upgradeShop.String(), "--prove", "--node", n.urls("r1"))
 	n.expectRefusal("verify", "--genesis", "genesis", "--node", n.urls("v0"))
-	// The old index has run past the switch. It must have stored neither sale, and must find both once it is upgraded.
-	for _, request := range sales {
-		n.await(tooOld, previous, "paid", request, "--level", "final", "--index", n.urls("index"))
-	}
-	n.stop("index", syscall.SIGTERM)
+	n.expectTooOldIndex(sale)
+	n.restart("r0", program, syscall.SIGKILL, history.DoKill)
+	sale = n.sell(program, "r0")
+	n.expectTooOldIndex(sale)
+	n.stop("index", syscall.SIGKILL)
 	n.start("index", program)
-	for _, request := range sales {
-		n.await("", previous, "paid", request, "--level", "final", "--index", n.urls("index"))
-		n.await("", program, "paid", request, "--level", "final", "--index", n.urls("index"))
+	n.checkBooks(hooks, 2)
+	for _, build := range []string{old, program} {
+		n.await("Paid "+salePrice.String(), build, "paid", sale, "--level", "final", "--index", n.urls("index"))
 	}
-	if balance := n.mustRun(program, "balance", upgradeShop.String(), "--prove", "--node", n.urls("r1")); !strings.HasPrefix(balance, (chain.Amount(len(sales))*salePrice).String()+" ") {
-		t.Errorf("after %d sales the shop has %s", len(sales), balance)
+
+	n.stop("v0", syscall.SIGTERM)
+	n.expectFolderRefused("v0")
+	n.restart("v0", program, syscall.SIGTERM, history.DoKill)
+	n.restart("v1", program, syscall.SIGKILL, history.DoWipe)
+	n.mustRun(program, "pay", "--key", "keys/account-0.key", "--to", upgradeShop.String(), "--amount", "7", "--hold", "1h", "--node", n.urls("v1"))
+	var balance api.Balance
+	output := n.mustRun(program, "balance", "keys/account-0.key", "--prove", "--json", "--node", n.urls("v1"))
+	if err := json.Unmarshal([]byte(output), &balance); err != nil || balance.Held < 7*chain.Unit || !balance.Proof.State.MarksStandings {
+		t.Errorf("the proven balance is %s (%v)", output, err)
 	}
-	for _, name := range []string{"v0", "v1", "v4"} {
+	for _, name := range []string{"v0", "v2"} {
 		n.await("", program, "verify", "--genesis", "genesis", "--node", n.urls(name))
+	}
+	n.verifyArchive(bucket)
+}
+
+// This needs a network of its own, since the checker allows only the payments of the load.
+func TestUpgradeFromThePreviousReleaseWithWalletsInFlight(t *testing.T) {
+	n := startReleasedNetwork(t)
+	hooks := n.addWebhooks()
+	loads := n.loadDuring(program, func() {
+		n.sell(n.previous, "r0")
+		n.roll()
+		n.sell(n.previous, "r0")
+		wallets := n.holdWallets()
+		n.switchVersion()
+		n.finishWallets(wallets)
+		n.stop("index", syscall.SIGKILL)
+		n.start("index", program)
+		n.checkBooks(hooks, 2+len(wallets))
+	})
+	for _, load := range loads {
+		n.finishLoad(load)
 	}
 }
 
-// rollFrom moves all but r1 and the index to this build, with crashes, lost disks and steps back. It drafts the switch on the way.
-func (n *releasedNetwork) rollFrom(from chain.Protocol) {
+// expectTooOldIndex asks the old index about a sale after the switch, which has ended its stream.
+func (n *releasedNetwork) expectTooOldIndex(sale string) {
+	for began := time.Now(); ; time.Sleep(200 * time.Millisecond) {
+		output, err := n.run(n.previous, "paid", sale, "--level", "final", "--index", n.urls("index"))
+		if err != nil && strings.Contains(output, tooOld) {
+			return
+		}
+		if err == nil || err.Error() == "exit status 4" || time.Since(began) > 90*time.Second {
+			n.t.Fatalf("about a paid sale, the old index gives %v: %s", err, output)
+		}
+	}
+}
+
+// expectFolderRefused starts the previous release on the folder of a validator that is stopped.
+func (n *releasedNetwork) expectFolderRefused(name string) {
+	var log strings.Builder
+	c := n.command(n.previous, "validator", "--config", name+".toml", "--listen", n.addresses[name])
+	c.Stderr = &log
+	if err := c.Start(); err != nil {
+		n.t.Fatal(err)
+	}
+	defer time.AfterFunc(time.Minute, func() { _ = c.Process.Kill() }).Stop()
+	if err := c.Wait(); err == nil || !strings.Contains(log.String(), "written by a newer version") {
+		n.t.Errorf("on a folder of the new version, the previous release gives %v:\n%s", err, &log)
+	}
+}
+
+// roll moves all but r1 and the index to this build, with crashes, lost disks and steps back. It drafts the switch on the way.
+func (n *releasedNetwork) roll() {
 	t := n.t
 	for _, name := range []string{"r0", "v0", "v1"} {
 		n.restart(name, program, syscall.SIGTERM, history.DoKill)
@@ -57,7 +131,7 @@ func (n *releasedNetwork) rollFrom(from chain.Protocol) {
 
 	draft := strings.Fields(strings.ReplaceAll(readRunbook().steps[switchStep], `"$VALIDATORS"`, n.urls(founders...)))
 	version := fmt.Sprintf("version %d of the protocol", chain.LatestProtocol)
-	if shown := n.draft(program, draft[1:]...); !strings.Contains(shown, fmt.Sprintf("SWITCH THE PROTOCOL from version %d to %d", from, chain.LatestProtocol)) {
+	if shown := n.draft(program, draft[1:]...); !strings.Contains(shown, fmt.Sprintf("SWITCH THE PROTOCOL from version %d to %d", previousProtocol, chain.LatestProtocol)) {
 		t.Errorf("the draft says %q", shown)
 	}
 	if output, err := n.run(program, n.submission()...); err == nil || err.Error() != "exit status 3" || !strings.Contains(output, "must first run a build with "+version) {

@@ -14,7 +14,7 @@ import (
 //
 //	want ahead = kind ‖ a want
 //
-// The previous release refuses it. Whatever does not come in this way is asked for as usual.
+// Whatever does not come in this way is asked for as usual.
 const kindWantAhead = 0xcc
 
 const (

@@ -37,6 +37,8 @@ var ErrSettings = errors.New("wrong settings")
 // Settings are those that every node has. Retain, RetainBodies, ConfirmRetain, RelayTo, Trusted, Access, Limits, Net and WallClock are optional.
 type Settings struct {
 	Genesis *genesis.Genesis
+	// OldestProtocol is like [rpc.Config.OldestProtocol].
+	OldestProtocol chain.Protocol
 	// Data is the folder that the node keeps the chain in.
 	Data string
 	// Bucket, if not nil, holds the older part of that.
@@ -234,7 +236,7 @@ func (d *Daemon) Serve(ctx context.Context, role Role) error {
 		return rpc.Serve(ctx, s.Listener, rpc.Config{
 			Absent: role.Absent, Shed: role.Shed, Step: role.Step,
 			Role: role.Name, Genesis: s.Genesis, Replica: d.Replica.Reader, Node: timed, Log: s.Log, Metrics: d.Metrics,
-			Limits: d.limits(limit.OpenFiles()), Access: s.Access, PrivateMetrics: s.MetricsListener != nil,
+			Limits: d.limits(limit.OpenFiles()), Access: s.Access, OldestProtocol: s.OldestProtocol, PrivateMetrics: s.MetricsListener != nil,
 			SubBlocks: role.SubBlocks, Kept: role.Kept, NextNonce: role.NextNonce, Consent: role.Consent, Voter: role.Voter, Reports: role.Reports, Checked: checked, Mount: mount, Now: s.Now,
 		})
 	})

@@ -94,11 +94,11 @@ type greeting struct {
 	Restarted chain.Epoch
 	Restart   chain.Hash
 	Pending   [pendingSize]byte
-	// Protocol is the latest version that the sender implements. It means something else in the previous release: see knowsEnds.
+	// Protocol is the latest version that the sender implements.
 	Protocol chain.Protocol
 	// Holds is the last seq that the sender can give. Wants is the first that it lacks, or 0 unless it is stranded.
 	Holds, Wants uint64
-	_            bool // only the previous release's
+	_            bool // unused
 }
 
 // within reports whether the sender's latest epoch is one of the network's.
@@ -201,7 +201,7 @@ func (d *Desk) exchange(ctx context.Context, conn net.Conn, key chain.PublicKey,
 		return tell()
 	case theirs.Base != ours.Base:
 		return inTurn(dialled, tell, listen)
-	case theirs.knowsEnds() && len(network.NeedingHandovers()) > 0:
+	case len(network.NeedingHandovers()) > 0:
 		if err := d.swapHandovers(conn, key, dialled, known); err != nil {
 			return err
 		}

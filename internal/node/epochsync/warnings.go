@@ -98,7 +98,7 @@ func (w *warnings) decode(data []byte) error {
 
 func (d *Desk) warn(conn net.Conn, theirs *greeting, known bool) error {
 	own, network, forks := warnings{beginning: d.forcedBeginning()}, d.replica.Network(), d.replica.Forks()
-	if end := d.replica.Ending().End(); end != nil && theirs.knowsEnds() { // The other side of a fork may have only keys that we do not know.
+	if end := d.replica.Ending().End(); end != nil { // The other side of a fork may have only keys that we do not know.
 		own.end = &end.Notice
 	}
 	if !known {

@@ -65,7 +65,7 @@ func (o *offloading) overdue() time.Duration {
 
 func (o *offloading) run(ctx context.Context) {
 	if !o.daemon.Store.Offloads() {
-		o.log.Warn("all history stays on the local disk until the chain runs version 3, since the previous release cannot read a bucket")
+		o.log.Warn("all history stays on the local disk until the chain runs version 3")
 	}
 	for pause := shortestOffloadPause; wait.For(ctx, pause); {
 		if !o.daemon.Store.Offloads() {

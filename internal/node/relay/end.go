@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"strconv"
 
 	"kestrel/api"
 	"kestrel/chain"
@@ -16,22 +15,12 @@ import (
 const maxNotice = 1 << 20
 
 // An endTeller passes the chain's end on to one neighbour, and later its successor. One goroutine at a time uses it.
-type endTeller struct {
-	// understood says that the neighbour knows the message.
-	understood bool
-	told       *replica.End
-}
-
-// newEndTeller takes the headers with which the neighbour opened or accepted the link.
-func newEndTeller(theirs http.Header) endTeller {
-	version, _ := strconv.ParseUint(theirs.Get(headerProtocol), 10, 32) // The previous release sends none.
-	return endTeller{understood: chain.Protocol(version).Rules().OneHistory}
-}
+type endTeller struct{ told *replica.End }
 
 // news returns nil unless there is a message that the neighbour has not had.
 func (t *endTeller) news(r *replica.Reader) []byte {
 	end := r.Ending().End()
-	if !t.understood || end == nil || end == t.told {
+	if end == nil || end == t.told {
 		return nil
 	}
 	t.told = end
@@ -56,7 +45,7 @@ func takeEnd(r *replica.Reader, notice *api.EndParams) error {
 // tellOfSuccessor answers a node that has missed the end of one of this chain's ancestors, and reports whether it was such a one.
 func tellOfSuccessor(w http.ResponseWriter, request *http.Request, r *replica.Reader) bool {
 	var theirs chain.Hash
-	if theirs.UnmarshalText([]byte(request.Header.Get(headerChain))) != nil || !newEndTeller(request.Header).understood {
+	if theirs.UnmarshalText([]byte(request.Header.Get(headerChain))) != nil {
 		return false
 	}
 	notice := r.Ending().NoticeFor(theirs)

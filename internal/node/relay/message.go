@@ -36,12 +36,12 @@ const (
 	kindAncestor
 	// Downwards.
 	kindEpochs
-	// Only the previous release sends these two.
-	kindWantBack
+	// These two are retired.
+	_
 	_
 )
 
-// kindEnd goes both ways, and only to a neighbour that knows it.
+// kindEnd goes both ways.
 const kindEnd byte = 18
 
 const (
@@ -289,7 +289,7 @@ func readAnswer(d *chain.Decoder) *answer {
 }
 
 // decodeDownward returns a *status, grant, frame, *chain.Certificate, *chunk, referrals, *answer,
-// *fork.Message, *api.EndParams, *ancestorAnswer, *epochs, *sealNews or wantBack.
+// *fork.Message, *api.EndParams, *ancestorAnswer, *epochs or *sealNews.
 func decodeDownward(data []byte, r frameDecoder) (message any, err error) {
 	d := chain.NewDecoder(data)
 	switch d.Uint8() {
@@ -327,9 +327,6 @@ func decodeDownward(data []byte, r frameDecoder) (message any, err error) {
 		message = readEpochs(d)
 	case kindSeal:
 		message = readSealNews(d)
-	case kindWantBack:
-		d.Rest()
-		message = wantBack{}
 	default:
 		d.Require(false, "unknown kind of message")
 	}

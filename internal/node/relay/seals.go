@@ -56,7 +56,7 @@ func (s *session) tellSeals(ctx context.Context) {
 func (s *session) canUse(seal *chain.Attestation) bool {
 	s.headerMutex.Lock()
 	defer s.headerMutex.Unlock()
-	return s.end.understood && s.knownEpoch >= seal.Epoch() && s.lastFrame+liveWindow >= seal.Seq()
+	return s.knownEpoch >= seal.Epoch() && s.lastFrame+liveWindow >= seal.Seq()
 }
 
 // A sealIntake verifies the seals from one link, beside its stream.

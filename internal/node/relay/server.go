@@ -130,7 +130,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	session := newSession(s, request.Header.Get(headerLink), s.advertised(request))
 	session.charge = func(p *chain.Payment) *api.Error { return rpc.ChargeSend(request.Context(), p) }
 	known, _ := strconv.ParseUint(request.Header.Get(headerEpoch), 10, 32) // Without it, the follower gets every proof.
-	session.knownEpoch, session.end = chain.Epoch(known), newEndTeller(request.Header)
+	session.knownEpoch = chain.Epoch(known)
 	if allowed := s.allows(request.RemoteAddr); !allowed || !s.enter(session) {
 		why := "this node has no room for another link"
 		if !allowed {

@@ -119,7 +119,7 @@ func (u *uplink) run(ctx context.Context, f *Follower) {
 		d.post(ctx, closed{err})
 		return
 	}
-	u.link, u.end = opened.Link, newEndTeller(opened.header)
+	u.link, u.end = opened.Link, endTeller{}
 	linked, unlink := context.WithCancel(ctx)
 	f.group.Go(func() { d.sweep(linked) })
 	f.group.Go(func() { d.seals.run(linked, f.config.Replica.Reader, f.askUpstream) })
@@ -222,8 +222,6 @@ func (d *downstream) takeMessage(ctx context.Context, data []byte) error {
 	switch message := message.(type) {
 	case *answer:
 		d.pending.Answer(message.id, message.acceptance, message.err)
-		return nil
-	case wantBack:
 		return nil
 	case *sealNews:
 		return reject(d.seals.take(r, message))

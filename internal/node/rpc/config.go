@@ -71,6 +71,8 @@ type Config struct {
 	PrivateMetrics bool
 	Limits         Limits
 	Access         Access
+	// OldestProtocol is the lowest version in which the node takes any payment but a change of the validators. Tests leave it 0, to write old chains.
+	OldestProtocol chain.Protocol
 	// Mount adds handlers for followers, by path. They keep their own limits, and call ChargeSend.
 	Mount map[string]http.Handler
 	// SubBlocks fetches a block whose sub-blocks the replica does not hold.

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"errors"
 
 	"kestrel/api"
@@ -118,7 +119,7 @@ func (s *server) decodePayment(encoded []byte) (*chain.Payment, *api.Error) {
 
 // checkPayment refuses what cannot execute as the chain stands.
 func (c *call) checkPayment(payment *chain.Payment) *api.Error {
-	if refusal := c.refuseUnstatedSender(); refusal != nil {
+	if refusal := cmp.Or(c.refuseUnstatedSender(), c.server.refuseInRetiredVersion(payment)); refusal != nil {
 		return refusal
 	}
 	if refusal := checkInEpoch(c.server.Replica.Network(), payment); refusal != nil {

@@ -1,7 +1,6 @@
 package validator
 
 import (
-	"strings"
 	"testing"
 	"time"
 
@@ -78,22 +77,6 @@ func TestARestoredBackupKeepsWhatItsHostHasNoted(t *testing.T) {
 			if n.stop(0); want.Seq == 0 || notes.read() != want {
 				t.Errorf("the note is %+v, want %+v", notes.read(), want)
 			}
-		}
-	})
-}
-
-func TestThePreviousReleaseCanHeedTheRecordsUntilTheSwitch(t *testing.T) {
-	memnet.Test(t, func(t *testing.T) {
-		n := newHosts(t, 1)
-		n.move(1)
-		n.pay(0, 0)
-		n.stop(0)
-		seen := openPreviousRecord(strings.TrimSuffix(n.progressPath(0), "last") + "seen")
-		last := (&recordFile[progressRecord]{path: n.progressPath(0)}).read()
-		marker := must(openMarkerFile(n.members[0].runtimeDir, n.Genesis.Network.ID, 0))
-		defer marker.file.Close()
-		if boot := marker.read(0, 0).Boot; last.Boot != seen.Boot || uint32(boot>>32) != uint32(seen.Boot) || seen.Epoch != 1 || last.Locked == 0 {
-			t.Errorf("process %x has left %+v and %+v", boot, seen, last)
 		}
 	})
 }

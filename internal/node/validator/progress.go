@@ -18,21 +18,19 @@ const progressInterval = time.Second
 // It vouches for nothing, so it may be missing, damaged or out of date, and nothing waits for a write of it.
 type progressFile struct {
 	recordFile[progressRecord]
-	previous previousRecord
-	log      *slog.Logger
-	latest   atomic.Uint64
-	changed  chan struct{}
+	log     *slog.Logger
+	latest  atomic.Uint64
+	changed chan struct{}
 }
 
 func openProgress(prefix string, chainID chain.Hash, log *slog.Logger) *progressFile {
-	p := &progressFile{previous: openPreviousRecord(recordPath(prefix, chainID, "seen")), log: log, changed: make(chan struct{}, 1)}
+	p := &progressFile{log: log, changed: make(chan struct{}, 1)}
 	p.path = recordPath(prefix, chainID, "last")
 	return p
 }
 
 type progressRecord struct {
-	// Boot is that of the previousRecord.
-	Boot   uint64
+	_      uint64
 	Locked uint64
 	_      [3]uint64
 }
@@ -46,7 +44,7 @@ func (p *progressFile) follow(view *consensus.View) {
 }
 
 // keep saves the seq whenever it has risen, and once more when the context ends.
-func (p *progressFile) keep(ctx context.Context, network func() *chain.Network) {
+func (p *progressFile) keep(ctx context.Context) {
 	tick := time.NewTicker(progressInterval)
 	defer tick.Stop()
 	var synced uint64
@@ -63,12 +61,7 @@ func (p *progressFile) keep(ctx context.Context, network func() *chain.Network) 
 		if locked == synced {
 			continue
 		}
-		err := unlessHung(ctx, func() error {
-			if err := p.write(progressRecord{Boot: p.previous.Boot, Locked: locked}, durably); err != nil {
-				return err
-			}
-			return p.previous.update(network(), locked)
-		})
+		err := unlessHung(ctx, func() error { return p.write(progressRecord{Locked: locked}, durably) })
 		switch {
 		case err != nil && ctx.Err() != nil:
 			return

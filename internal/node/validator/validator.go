@@ -200,7 +200,6 @@ func (n *node) load(d *daemon.Daemon) error {
 	if err := n.recollect(); err != nil {
 		return err
 	}
-	n.marker.boot = n.progress.previous.adapt(n.marker.boot, n.replica.Network())
 	n.calls.open(n.steady()) // nobody could call while the disk loaded
 	if !n.findSeat() {
 		return nil
@@ -298,7 +297,7 @@ func (n *node) run(ctx, stop context.Context, group *errgroup.Group) (err error)
 	group.Go(func() error { n.forward.run(ctx); return nil })
 	group.Go(func() error { n.backfill.Run(ctx); return nil })
 	group.Go(func() error { n.serveOperator(ctx); return nil })
-	group.Go(func() error { n.progress.keep(ctx, n.replica.Network); return nil })
+	group.Go(func() error { n.progress.keep(ctx); return nil })
 	group.Go(func() error { n.watch(ctx); return nil })
 	group.Go(func() error { return n.followSeat(ctx, network) })
 	disk := newDisk(n)
@@ -343,8 +342,6 @@ func (n *node) receive(from chain.Validator, data []byte) {
 			take = n.backfill.Receive
 		} else if seal.Owns(data) {
 			take = n.sealing.receive
-		} else if data[0] == kindOffer {
-			return
 		}
 		if err := take(from, data); err != nil {
 			n.post(func() { n.core.Reject(from, err) })

@@ -31,7 +31,7 @@ type Request struct {
 	// Snapshot says how much of a snapshot the asker has already.
 	Snapshot replica.SnapshotCursor
 	// Onward says that the feed has arrived up to seq, or the snapshot up to its cursor, and need not go back to it.
-	// A snapshot's source may then send chunks ahead. One of the previous release sends just the one at the cursor.
+	// A snapshot's source may then send chunks ahead.
 	Onward bool
 }
 

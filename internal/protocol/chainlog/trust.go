@@ -8,7 +8,7 @@ type Trust uint8
 const (
 	// DiskEmpty means that the validator started without data, or with less than it once had, and has not caught up since.
 	DiskEmpty Trust = iota
-	_               // an empty disk that the previous release had prepared for a first start
+	_               // an empty disk that 0.1.0 had prepared for a first start
 	// DiskUnproven means that it started on a disk that may be an old copy, and has not caught up since.
 	DiskUnproven
 	// DiskProven means that it started on a disk that has forgotten nothing, and has not caught up since.

@@ -132,7 +132,7 @@ func (c *Core) tellPeers() {
 
 // reportFor returns our report, if a peer may need it for a cold start or to rejoin.
 func (c *Core) reportFor(v chain.Validator) recovery.Report {
-	if c.election.Rejoined() && c.heard[v].state.Trust == chainlog.DiskRejoined && !c.log.LockIsStale() || c.mayRunPreviousRelease(v) {
+	if c.election.Rejoined() && c.heard[v].state.Trust == chainlog.DiskRejoined && !c.log.LockIsStale() {
 		return recovery.Report{}
 	}
 	return c.election.Report()
@@ -144,10 +144,10 @@ func (c *Core) onStatus(from chain.Validator, s *status, arrived time.Duration) 
 			c.log.HearVote(from, vote)
 		}
 	}
-	if c.Banned(from) || !c.health.Hear(from, &s.health, &s.ack, health.Progress{Locked: s.locked, Last: s.state.Last.Index, Protocol: s.protocol}, arrived) {
+	if c.Banned(from) || !c.health.Hear(from, &s.health, &s.ack, health.Progress{Locked: s.locked, Last: s.state.Last.Index}, arrived) {
 		return
 	}
-	if c.election.Hear(from, &s.state, s.receipt, c.reportIn(s)); !c.election.Rejoined() {
+	if c.election.Hear(from, &s.state, s.receipt, s.report); !c.election.Rejoined() {
 		c.mempool.CloseLane()
 	}
 	c.heard[from] = *s

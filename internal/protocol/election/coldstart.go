@@ -176,7 +176,5 @@ func (e *Election) reviewColdStart() {
 			e.takeOrder(evidence.RollToOrder(), 0, false)
 		}
 	}
-	if e.Network.Protocol.Rules().ColdStartOrders {
-		e.log.FrozenFor = e.Freeze.Left(e.Now)
-	}
+	e.log.FrozenFor = e.Freeze.Left(e.Now)
 }

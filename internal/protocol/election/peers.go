@@ -28,8 +28,6 @@ type State struct {
 	Fit bool
 	// Stopped says that the sender has consented to a restart of the chain, and so is no witness.
 	Stopped bool
-	// trustedByHand is set only by the previous release.
-	trustedByHand bool
 	// DiskStuck says that the sender's disk does not finish its syncs.
 	DiskStuck bool
 	// Choked says that the sender was lately deposed because its sub-blocks reached nobody.
@@ -66,9 +64,9 @@ func (s *State) Append(b []byte) []byte {
 	return append(s.Incarnation.Append(b), byte(s.Trust), bits)
 }
 
-// flags lists those that share a byte, from its lowest bit.
+// flags lists those that share a byte, from its lowest bit. The fourth is unused.
 func (s *State) flags() [7]*bool {
-	return [...]*bool{&s.Stalled, &s.Fit, &s.Stopped, &s.trustedByHand, &s.DiskStuck, &s.Choked, &s.PeerRejoins}
+	return [...]*bool{&s.Stalled, &s.Fit, &s.Stopped, new(bool), &s.DiskStuck, &s.Choked, &s.PeerRejoins}
 }
 
 // Read reads what Append wrote.
@@ -84,7 +82,6 @@ func (s *State) Read(d *chain.Decoder) {
 	d.Require(s.Trust <= chainlog.DiskRejoined, "unknown trust in a disk")
 	d.Require(s.Last.Term <= s.Term, "an entry from a later term")
 	d.Require(s.Last.Index < 1<<62, "index out of range")
-	s.dropManualTrust()
 }
 
 // peers holds the state that each validator last reported.

@@ -99,9 +99,6 @@ type FlowControl struct {
 
 // review is called after each measurement.
 func (f *FlowControl) review(w *Work) {
-	if !f.env.Network.Protocol.Rules().ValidatorsBackOff {
-		return
-	}
 	before := f.backoff.steps
 	f.backoff.update(f.env.Now, f.readLink(w))
 	if before == 0 && f.BacksOff() {

@@ -19,7 +19,7 @@ func (m *Monitor) measureLink(live []chain.Validator) float64 {
 	}
 	// The way to a close neighbour says nothing of the link out of our site.
 	peers := slices.DeleteFunc(slices.Clone(live), func(v chain.Validator) bool {
-		return !m.progress[v].Protocol.Rules().AnswersProbes || m.Peers[v].Distance() < m.load.RoundTrip/2 || !m.hasGoodLinks(v)
+		return m.Peers[v].Distance() < m.load.RoundTrip/2 || !m.hasGoodLinks(v)
 	})
 	var queue time.Duration // a train waits behind what our lane has just sent
 	if capacity := m.linkCapacity(len(live)); capacity > 0 {

@@ -12,17 +12,15 @@ type addressees map[chain.Validator]bool
 
 func (a addressees) Send(to chain.Validator, _ wire.Class, _ []byte) { a[to] = true }
 
-// Such a build bans the sender of a message that it does not know.
-func TestABuildThatKnowsNoProbesIsSentNone(t *testing.T) {
+func TestEveryDistantPeerIsProbed(t *testing.T) {
 	m, probed := calmMonitor(5), addressees{}
 	m.prober.sender = probed
-	m.progress[1].Protocol, m.progress[2].Protocol, m.progress[3].Protocol = 2, 3, 4
 	for range 200 {
 		m.env.Now += 20 * ms
 		m.measureLink([]chain.Validator{1, 2, 3, 4})
 		m.HearProbe(m.prober.last.to, &Probe{role: probeAnswer, train: m.prober.last.number}, m.env.Now)
 	}
-	if len(probed) != 2 || !probed[2] || !probed[3] || m.prober.long.count == 0 {
+	if len(probed) != 4 || m.prober.long.count == 0 {
 		t.Errorf("%d long trains and the short ones went to %v", m.prober.long.count, probed)
 	}
 }

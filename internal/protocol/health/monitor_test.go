@@ -16,6 +16,7 @@ const ourLock = 100
 // calmMonitor returns validator 0's monitor in a network of this size, whose peers are all live, idle and level with it.
 func calmMonitor(size int) *Monitor {
 	m := NewMonitor(&env.Env{Network: chaintest.NewNetwork(size, 1, 0).Genesis.Network, Boot: ourBoot, Now: time.Minute})
+	m.prober.sender = addressees{}
 	now := m.env.Now
 	for v := range m.Others() {
 		m.Hear(v, &Status{Heartbeat: Heartbeat{SentAt: now}}, &Ack{Echo: Echo{Boot: ourBoot, SentAt: now}}, Progress{Locked: ourLock}, now)
@@ -136,7 +137,7 @@ func TestOneQueuedHeartbeatIsRememberedForASecond(t *testing.T) {
 
 func TestAnAcknowledgementIsDueByTheRoundTripToAMajority(t *testing.T) {
 	m := NewMonitor(&env.Env{Network: chaintest.NewNetwork(5, 1, 0).Genesis.Network, Boot: ourBoot, Now: time.Minute})
-	m.env.Clock = chaintime.New(chaintime.Config{}, chaintime.Time{})
+	m.env.Clock, m.prober.sender = chaintime.New(chaintime.Config{}, chaintime.Time{}), addressees{}
 	now := m.env.Now
 	for v, roundTrip := range map[chain.Validator]time.Duration{1: 2 * ms, 3: 180 * ms} {
 		m.Hear(v, &Status{Heartbeat: Heartbeat{SentAt: now}}, &Ack{Echo: Echo{Boot: ourBoot, SentAt: now - roundTrip}}, Progress{Locked: ourLock}, now)

@@ -156,7 +156,7 @@ func (e *Ending) Take(notice api.EndParams) error {
 		}
 		return nil
 	}
-	rows := []store.Change{{Key: store.Key{Table: store.End}, Value: end.Notice.Append(nil)}, stopPreviousRelease()}
+	rows := []store.Change{{Key: store.Key{Table: store.End}, Value: end.Notice.Append(nil)}}
 	if end.Successor != nil { // A build that cannot read its genesis would take that for damage.
 		rows = append(rows, r.store.RaiseFormat(r.Network().ID, end.Successor.Protocol)...)
 	}

@@ -37,7 +37,7 @@ type catalog struct {
 	Nonce string `json:"nonce"`
 	// Blocks is how many partial blocks the folder holds.
 	Blocks uint64 `json:"blocks"`
-	// Saved is by the archive's clock, and unlike the store's time outlasts a copy to another store. The previous release left it out.
+	// Saved is by the archive's clock, and unlike the store's time outlasts a copy to another store. Release 0.2.0 left it out.
 	Saved time.Time      `json:"saved"`
 	Files []catalogEntry `json:"files"`
 

@@ -49,14 +49,14 @@ const (
 	Acts
 	// Consent has one row: the restarts of the chain that a validator has consented to, or knows to be withdrawn.
 	Consent
-	// Only the previous release wrote the next four: see replica/previous_release.go.
+	// Only 0.1.0 wrote the next four: see replica/given_up_locks.go.
 	Rival
 	Outruns
 	Branch
 	Settlement
 	// NotedForks holds, by its index, the evidence of forks that does not halt the node.
 	NotedForks
-	// The previous release's rows in Beginning mean nothing now.
+	// Its rows in Beginning mean nothing now.
 	Beginning
 	// OtherSides holds, by the index of its evidence in Forks, the proof of a side that has halted the node.
 	OtherSides

@@ -87,6 +87,3 @@ func (p *Path) reviewRoute(now time.Time, socket RouteSocket) {
 		s.routedAt, s.sizer.allowed = now, socket.MTU(s.address) >= JumboMTU
 	}
 }
-
-// AllowLarge says that all peers can read large packets. They are then used on the paths that carry them.
-func (e *Endpoint) AllowLarge() { e.sender.allowLarge.Store(true) }

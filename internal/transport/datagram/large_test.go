@@ -31,21 +31,17 @@ func (n *fakeNetwork) push(t *testing.T) (largest int) {
 	return largest
 }
 
-func TestLargePacketsNeedThePeerTheHostAndThePath(t *testing.T) {
+func TestLargePacketsNeedTheHostAndThePath(t *testing.T) {
 	for name, c := range map[string]struct {
-		allowed          bool
 		hostMTU, pathMTU int
 		large            bool
 	}{
-		"all":            {true, 9000, 9000, true},
-		"an old peer":    {false, 9000, 9000, false},
-		"a small MTU":    {true, 1500, 9000, false},
-		"a narrow point": {true, 9000, 1500, false},
+		"all":            {9000, 9000, true},
+		"a small MTU":    {1500, 9000, false},
+		"a narrow point": {9000, 1500, false},
 	} {
 		simulate(t, 2, func(t *testing.T, n *fakeNetwork) {
-			if n.locked(func() { n.hostMTU, n.pathMTU = c.hostMTU, c.pathMTU }); c.allowed {
-				n.nodes[0].AllowLarge()
-			}
+			n.locked(func() { n.hostMTU, n.pathMTU = c.hostMTU, c.pathMTU })
 			n.traffic(30 * time.Second)
 			if largest, status := n.push(t), n.nodes[0].Path(1).Status(); largest > MaxPacket != c.large || status.State < Quiet || status.Loss > 0.001 {
 				t.Errorf("%s: packets of %d bytes, and %+v", name, largest, status)
@@ -57,7 +53,6 @@ func TestLargePacketsNeedThePeerTheHostAndThePath(t *testing.T) {
 func TestAPathThatNarrowsLosesNoMessage(t *testing.T) {
 	simulate(t, 2, func(t *testing.T, n *fakeNetwork) {
 		n.locked(func() { n.hostMTU = 9000 })
-		n.nodes[0].AllowLarge()
 		n.traffic(time.Second)
 		n.locked(func() { n.pathMTU = 1500 })
 		if first, second := n.push(t), n.push(t); first <= MaxPacket || second > MaxPacket {

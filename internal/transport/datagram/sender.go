@@ -2,7 +2,6 @@ package datagram
 
 import (
 	"slices"
-	"sync/atomic"
 	"time"
 )
 
@@ -26,9 +25,8 @@ type outgoing struct {
 
 // A sender is the one goroutine that encodes, encrypts and writes, which keeps that work off the callers of Send.
 type sender struct {
-	socket     Socket
-	queue      chan outgoing
-	allowLarge atomic.Bool
+	socket Socket
+	queue  chan outgoing
 
 	packets    []Packet
 	buffer     []byte
@@ -65,7 +63,7 @@ func (s *sender) review(paths []*Path) {
 	now := time.Now()
 	var pool LossPool
 	for _, path := range paths {
-		if socket, ok := s.socket.(RouteSocket); ok && s.allowLarge.Load() {
+		if socket, ok := s.socket.(RouteSocket); ok {
 			path.reviewRoute(now, socket)
 		}
 		if path.review(now, &pool) {

@@ -48,9 +48,6 @@ func (m *Mesh) Update(network *chain.Network, keys []chain.PrivateKey) error {
 
 // adopt gives an identity its leases, which are those of the last wherever the keys are the same, and puts it in use.
 func (m *Mesh) adopt(next *identity) {
-	if next.network.Protocol.Rules().LargePackets {
-		m.datagrams.AllowLarge()
-	}
 	last := m.identity.Load()
 	for _, v := range next.network.Voters() {
 		if !next.seated || v == next.self {

@@ -10,7 +10,7 @@ import (
 	"kestrel/internal/state/store"
 )
 
-// The previous release could give up locks under one chain id, by a forced restart or by a setting.
+// Release 0.1.0 could give up locks under one chain id, by a forced restart or by a setting.
 // This file reads the rows which that has left in its folders.
 
 // An abandonment is what a folder says about the forced restarts that have left its chain aside.
@@ -45,7 +45,7 @@ func (ep *Epochs) loadAbandonment() (a abandonment, err error) {
 	return a, ep.damaged(err)
 }
 
-// obstacle keeps a node stopped that the previous release had stopped.
+// obstacle keeps a node stopped that 0.1.0 had stopped.
 func (a *abandonment) obstacle(network *chain.Network, locked *chain.Header) error {
 	isOurs := func(l *lateRestart) bool {
 		return locked.Seq <= network.Base.Seq && chain.Hash(*l) == network.BegunBy()
@@ -67,13 +67,8 @@ func (ep *Epochs) keepRecord(err error, locked chain.Term) error {
 		"Nothing in the folder was changed. Keep it, and start the node with an empty one", ErrAbandoned, restart.Epoch, err.Error())
 }
 
-// endedRival is an epoch that no restart can have had.
+// endedRival is an epoch that no restart can have had. Earlier builds wrote it when their chain ended.
 const endedRival = chain.MaxEpoch + 1
-
-// stopPreviousRelease returns the row that keeps a node of an ended chain stopped, if it is rolled back to a build that knows of no ends.
-func stopPreviousRelease() store.Change {
-	return store.Change{Key: store.Key{Table: store.Rival}, Value: be.AppendUint32(nil, uint32(endedRival))}
-}
 
 // A settlement says which forks the operator had declared resolved, with the setting forks-settled-through.
 type settlement struct {

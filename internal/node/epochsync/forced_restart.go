@@ -6,15 +6,10 @@ import (
 	"kestrel/chain"
 )
 
-// The previous release's calls also spoke of forced restarts. Ours keep the places of that, and say only that a past one has begun.
+// The calls of 0.1.0 also spoke of forced restarts. Later ones keep the places of that, and say only that a past one has begun.
 
 // pendingSize is the size of the part of a greeting that named a restart which had yet to begin.
 const pendingSize = 128
-
-// knowsEnds reports whether the sender can read a warning of the chain's end. In the previous release Protocol is zero, or the epoch of a pending restart.
-func (g *greeting) knowsEnds() bool {
-	return g.Pending == [pendingSize]byte{} && g.Protocol.Rules().OneHistory
-}
 
 // appendRetired appends no proof that a chain has gone on without a restart, and then the beginning.
 func (w *warnings) appendRetired(b []byte) []byte { return appendOptional(append(b, 0), w.beginning) }
