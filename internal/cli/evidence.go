@@ -12,6 +12,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/protocol/successor"
 	"kestrel/internal/state/fsync"
 	"kestrel/internal/state/genesis"
 	"kestrel/internal/textfile"
@@ -56,12 +57,8 @@ func (c *conviction) add(e *chain.Equivocation, first, second *chain.Network) er
 
 func (c *conviction) show(out io.Writer, asJSON bool) error {
 	slices.SortFunc(c.culprits, func(a, b chain.Culprit) int { return cmp.Compare(a.Validator, b.Validator) })
-	var text strings.Builder
-	fmt.Fprintf(&text, "Keys that have signed for two histories of chain %v: %d\n", c.ChainID, len(c.culprits))
-	for _, culprit := range c.culprits {
-		fmt.Fprintf(&text, "  validator %d, %#x\n", culprit.Validator, culprit.Key[:])
-	}
-	return show(out, asJSON, map[string]any{"chain_id": c.ChainID, "culprits": c.culprits}, text.String())
+	text := fmt.Sprintf("Keys that have signed for two histories of chain %v: %d\n", c.ChainID, len(c.culprits))
+	return show(out, asJSON, map[string]any{"chain_id": c.ChainID, "culprits": c.culprits}, text+listKeys(c.culprits))
 }
 
 type evidenceCheckCommand struct {
@@ -112,7 +109,7 @@ type evidenceCollectCommand struct {
 }
 
 func (*evidenceCollectCommand) Help() string {
-	return "Name validators of every side with --node. It exits with 3, and saves nothing, if they hold no proof against anybody."
+	return "Name validators of every side with --node. It exits with 3, and saves nothing, if they hold no proof against anybody. It then names the keys that have voted on both sides."
 }
 
 // A witness is a node, with all that it shows to have been signed for its chain.
@@ -147,7 +144,7 @@ func (c *evidenceCollectCommand) Run(ctx context.Context, out io.Writer) error {
 		}
 	}
 	if len(proven.Charges) == 0 {
-		return exitError{errors.Join(errors.New("these nodes hold no proof that anybody has signed for two histories"), failures), exitDeclined}
+		return exitError{errors.Join(errors.New("these nodes hold no proof that anybody has signed for two histories"), failures, c.showSuspects(ctx, out, network)), exitDeclined}
 	}
 	text, err := json.Marshal(proven.evidenceFile)
 	if err == nil {
@@ -160,6 +157,29 @@ func (c *evidenceCollectCommand) Run(ctx context.Context, out io.Writer) error {
 		return exitError{fmt.Errorf("the evidence is saved, but these nodes may hold more:\n%w", failures), exitStale}
 	}
 	return err
+}
+
+// showSuspects names the keys that have voted on both sides. To fork the chain, a key need not pledge on both.
+func (c *evidenceCollectCommand) showSuspects(ctx context.Context, out io.Writer, network *chain.Network) error {
+	nodes, _ := c.survey(ctx, network) // The caller reports those that do not answer.
+	var holders []*successor.Holder
+	for _, node := range nodes {
+		holders = append(holders, node.Holder)
+	}
+	suspects := successor.Suspects(successor.Choose(holders))
+	if len(suspects) == 0 {
+		return nil
+	}
+	text := "The chain has forked, and these keys have voted on both sides. Look at their hosts first. That is no proof, since a liar can make an honest validator do so:\n"
+	return show(out, c.JSON, map[string]any{"chain_id": network.ID, "suspects": suspects}, text+listKeys(suspects))
+}
+
+func listKeys(keys []chain.Culprit) string {
+	var text strings.Builder
+	for _, key := range keys {
+		fmt.Fprintf(&text, "  validator %d, %#x\n", key.Validator, key.Key[:])
+	}
+	return text.String()
 }
 
 func (c *evidenceCollectCommand) hear(ctx context.Context, genesis *chain.Network, url string) (witness, error) {

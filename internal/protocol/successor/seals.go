@@ -13,7 +13,8 @@ import (
 type Pledge struct {
 	chain.Header
 	// Waived is the latest epoch up to its own whose handover rests on a waiver, or 0.
-	Waived chain.Epoch
+	Waived  chain.Epoch
+	Signers []chain.Culprit
 }
 
 // precedes reports whether a chain with the later block must have this one. All pledged blocks lie on one chain, but not across a waiver.
@@ -40,7 +41,7 @@ func ReportOf(network *chain.Network, seals *api.Seal) Report {
 			continue
 		}
 		if handovers, err := network.FollowHandovers(nil, seals.Handovers, a.Epoch()); err == nil {
-			report.Pledged = append(report.Pledged, Pledge{a.Header, slices.Max(append(handovers.Waived(), 0))})
+			report.Pledged = append(report.Pledged, Pledge{a.Header, slices.Max(append(handovers.Waived(), 0)), signersOf(network.CommitteeOf(a.Epoch()), a.Votes)})
 		}
 	}
 	for _, signed := range seals.Reports {

@@ -14,6 +14,8 @@ type Standing struct {
 	Lock chain.Header
 	// Rank is the end of its log, if it is a validator, and otherwise its lock. On one side of a fork, the greatest holds the most.
 	Rank chain.Ballot
+	// Voters have certified the lock.
+	Voters []chain.Culprit
 	// Network has the epochs that it knows of.
 	Network *chain.Network
 }
@@ -37,7 +39,7 @@ func StandingOf(genesis *chain.Network, answer *api.Epochs) (Standing, error) {
 			return Standing{}, err
 		}
 		standing.Lock, standing.Rank = lock.Headers[0], lock.Headers[0].Ballot()
-		standing.Rank.Term = lock.Certificate.Term
+		standing.Rank.Term, standing.Voters = lock.Certificate.Term, signersOf(network.Committee, lock.Certificate.Votes)
 	}
 	if log := answer.Log; log != nil {
 		standing.Rank = chain.Ballot{Term: max(standing.Rank.Term, log.Term), Seq: log.Header.Seq, Hash: log.Header.Hash}
