@@ -120,6 +120,9 @@ func (a *Act) Kind() string { return a.kind().name }
 
 // AllowedBy reports whether a version of the protocol has the act's kind.
 func (a *Act) AllowedBy(rules Rules) bool {
+	if change, ok := a.Change.(*SetValidators); ok && change.EndSealing {
+		return rules.NamesEndOfSealing
+	}
 	_, setsUnit := a.Change.(*SetUnit)
 	return (rules.Freezes || !a.IsCompliance()) && (rules.Units || !setsUnit)
 }

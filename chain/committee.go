@@ -309,16 +309,19 @@ type SetValidators struct {
 	Follows Hash
 	// Overrules, unless it is 0, was the operators' choice of this branch over a forced restart on another: see [Network.Overrules].
 	Overrules Epoch
-	// AllowHalt has a lane take the act whatever its [Readiness]. Execution ignores it.
+	// AllowHalt has a lane take the act whatever its [Readiness], and does all that EndSealing does. Execution ignores it.
 	AllowHalt bool
 	// GiveUpHistory has a lane take the act even if it removes the last holder of some blocks. Execution ignores it too.
 	GiveUpHistory bool
+	// EndSealing has a lane take the act even if too few validators can sign the [Handover]. It needs [Rules.NamesEndOfSealing].
+	EndSealing bool
 }
 
 // The bits of the byte that says which of a lane's checks a SetValidators waives.
 const (
 	waivesReadiness = 1 << iota
 	waivesHistory
+	waivesSealing
 )
 
 // Append implements Change.
@@ -330,6 +333,9 @@ func (c *SetValidators) Append(b []byte) []byte {
 	if c.GiveUpHistory {
 		waivers |= waivesHistory
 	}
+	if c.EndSealing {
+		waivers |= waivesSealing
+	}
 	return append(be.AppendUint32(append(c.NewEpoch.Append(b), c.Follows[:]...), uint32(c.Overrules)), waivers)
 }
 
@@ -339,8 +345,8 @@ func (c *SetValidators) Read(d *Decoder) {
 	d.Fill(c.Follows[:])
 	c.Overrules = Epoch(d.Uint32())
 	waivers := d.Uint8()
-	c.AllowHalt, c.GiveUpHistory = waivers&waivesReadiness != 0, waivers&waivesHistory != 0
-	d.Require(waivers <= waivesReadiness|waivesHistory, "it waives an unknown check")
+	c.AllowHalt, c.GiveUpHistory, c.EndSealing = waivers&waivesReadiness != 0, waivers&waivesHistory != 0, waivers&waivesSealing != 0
+	d.Require(waivers <= waivesReadiness|waivesHistory|waivesSealing, "it waives an unknown check")
 	d.Require(c.Overrules <= c.Epoch, "it overrules an epoch beyond its own")
 }
 
@@ -358,6 +364,9 @@ func (c *SetValidators) Describe(string) string {
 	}
 	if c.AllowHalt {
 		text += "\n  DO THIS EVEN IF NO MAJORITY OF THE NEW VALIDATORS IS READY. The chain then halts until one is, and if newcomers and lost disks are then a majority, until all are in touch and an operator resumes it."
+	}
+	if c.AllowHalt || c.EndSealing {
+		text += "\n  DO THIS EVEN IF TOO FEW VALIDATORS CAN HAND THE SEALING OVER. Nothing is then sealed until they do, or until the operators sign a waiver and each client names it."
 	}
 	if c.GiveUpHistory {
 		text += "\n  DO THIS EVEN IF NO VALIDATOR THAT STAYS HOLDS THE HISTORY OF THOSE THAT ARE REMOVED. Old blocks may then be lost for good."

@@ -79,6 +79,19 @@ func (list Handovers) Waived() (epochs []Epoch) {
 	return epochs
 }
 
+// ErrWaived means that a seal rests on a waiver which the verifier has not accepted.
+var ErrWaived = errors.New("the seal rests on a waiver that this client does not name")
+
+// CheckWaivers fails with [ErrWaived] unless each waiver up to an epoch is among the accepted ones. Those are the digests of their acts. The handovers must have been verified.
+func (list Handovers) CheckWaivers(epoch Epoch, accepted []Hash) error {
+	for _, h := range list {
+		if h.Waiver != nil && h.Epoch <= epoch && !slices.Contains(accepted, h.Waiver.Act.Digest()) {
+			return fmt.Errorf("%w: %v, of epoch %d", ErrWaived, h.Waiver.Act.Digest(), h.Epoch)
+		}
+	}
+	return nil
+}
+
 // NeedingHandovers returns the committees that can seal only after a handover, in order. The caller must not change the list.
 func (n *Network) NeedingHandovers() []*Committee {
 	later := n.committees[1:]
@@ -165,7 +178,7 @@ func (*WaiveHandover) Subject() string { return "waiver" }
 // Describe implements Change.
 func (c *WaiveHandover) Describe(string) string {
 	return fmt.Sprintf("LET EPOCH %d SEAL on the word of a majority of the validators before it, in place of more than two thirds.\n"+
-		"Across this change, seals then withstand only about a sixth of those validators, and clients are told so for ever.\n"+
+		"Across this change, seals then withstand only about a sixth of those validators, so only clients that name this act's digest take them.\n"+
 		"The epoch began after partial block %d (block %d, part %d), whose hash is %v, by the act %v.\n"+
 		"SIGN ONLY IF your own node shows the same, and NEVER for two epochs that follow the same one.",
 		c.Epoch, c.Base.Seq, c.Base.Block, c.Base.Part, c.Base.Hash, c.BegunBy)

@@ -73,6 +73,8 @@ type Rules struct {
 	RevokesDescendants bool
 	// HaltsPauseDelays says that a guardian's delay counts only seconds that have a block, since nobody can object in the others.
 	HaltsPauseDelays bool
+	// NamesEndOfSealing says that a change of validators may have [SetValidators.EndSealing].
+	NamesEndOfSealing bool
 	// ProvesAbsence says that the state root can prove that a purchase has not been settled.
 	ProvesAbsence bool
 	// FencesDeclines says that an attempt can name a [Fence], and that a payee can cancel its request.
@@ -145,6 +147,7 @@ func version5(r *Rules) {
 	r.OldestClient = 5
 	r.PartialPayments = MaxPartialPayments
 	r.VersionedHeaders = true
+	r.NamesEndOfSealing = true
 	r.ProvesAbsence = true
 	r.FencesDeclines = true
 	r.CapsRefunds = true

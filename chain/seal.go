@@ -181,18 +181,19 @@ type SealProof struct {
 	Handovers Handovers `json:"handovers,omitempty"`
 }
 
-// Verify checks the proof against the validators' keys.
-func (p *SealProof) Verify(n *Network, at Position) error {
+// Verify checks the proof against the validators' keys. It accepts only the waivers that it is given, as in [Handovers.CheckWaivers].
+func (p *SealProof) Verify(n *Network, at Position, waivers ...Hash) error {
 	if err := n.VerifySupermajority(p.Seal, StageSeal); err != nil {
 		return err
 	}
-	if _, err := n.FollowHandovers(nil, p.Handovers, p.Seal.Epoch()); err != nil {
+	handovers, err := n.FollowHandovers(nil, p.Handovers, p.Seal.Epoch())
+	if err != nil {
 		return err
 	}
 	if hash, ok := p.HashAt(at.Seq); !ok || hash != at.Hash {
 		return fmt.Errorf("%w: the seal does not cover partial block %d, %v", ErrProof, at.Seq, at.Hash)
 	}
-	return nil
+	return handovers.CheckWaivers(p.Seal.Epoch(), waivers)
 }
 
 // HashAt returns the hash that the sealed chain has at a seq, if the proof shows that. It checks no signature.

@@ -62,3 +62,11 @@ func TestAPlaceKeepsItsOldBytesAndHasRoomForEveryIndex(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyVersion5HasAChangeThatEndsSealing(t *testing.T) {
+	act := &Act{Change: &SetValidators{EndSealing: true}}
+	read, err := Decode[Act](act.Append(nil))
+	if err != nil || read.AllowedBy(Protocol(4).Rules()) || !read.AllowedBy(Protocol(5).Rules()) {
+		t.Errorf("got %+v, %v", read, err)
+	}
+}

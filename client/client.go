@@ -39,6 +39,9 @@ type Config struct {
 	ChainID chain.Hash
 	// ParentURLs are nodes of the ended chains that this one goes on from, if any. Only they have the receipts of those.
 	ParentURLs []string
+	// Waivers are the digests of the operators' waivers that the client accepts. Across a waiver, seals withstand only
+	// about a sixth of the validators, so behind any other a wait for a seal ends with [ErrNotSealed] and [chain.ErrWaived].
+	Waivers []chain.Hash
 	// TLS, if not nil, replaces the default settings for https and wss URLs.
 	TLS *tls.Config
 	// Token is shown to every node, for those that keep strangers out. Use it only with https URLs.

@@ -96,8 +96,8 @@ func (r *Receipt) sealPosition() chain.Position {
 	return r.Proof.Headers[max(slices.IndexFunc(r.Proof.Headers, func(h chain.Header) bool { return h.Closes }), 0)].Position()
 }
 
-// VerifySeal checks a sealed receipt again, against the validators' keys and without any node.
-func (r *Receipt) VerifySeal(network *chain.Network) error {
+// VerifySeal checks a sealed receipt again, against the validators' keys and without any node. The waivers are as in [Config].
+func (r *Receipt) VerifySeal(network *chain.Network, waivers ...chain.Hash) error {
 	if r.Proof == nil || r.Seal == nil || r.Record != nil || r.ChainID != (chain.Hash{}) {
 		return fmt.Errorf("%w: the receipt has no proof of its own with a seal", chain.ErrProof)
 	}
@@ -107,7 +107,7 @@ func (r *Receipt) VerifySeal(network *chain.Network) error {
 	if r.Proof.Certificate == nil { // Nothing has checked that its headers are linked.
 		return fmt.Errorf("%w: the receipt is only provisional", chain.ErrProof)
 	}
-	return r.Seal.Verify(network, r.sealPosition())
+	return r.Seal.Verify(network, r.sealPosition(), waivers...)
 }
 
 // awaitSeal asks one node after another until a partial block is proven to be sealed. A node is not to blame for a

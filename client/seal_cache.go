@@ -75,6 +75,9 @@ func (c *sealCache) fetch(ctx context.Context, p *pool, q *sealQuestion) error {
 	if err != nil {
 		return err
 	}
+	if err := proof.Handovers.CheckWaivers(proof.Seal.Epoch(), p.config.Waivers); err != nil { // It is not kept, since the missing votes may yet come.
+		return fmt.Errorf("%w: %w", ErrNotSealed, err)
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if q.proof = proof; len(proof.Handovers) > len(c.handovers) {

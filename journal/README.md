@@ -181,6 +181,7 @@ Bugs have [a journal of their own](bugs/README.md).
 | [maps-and-squeezed-links](maps-and-squeezed-links.md) | Uneven maps, one thin link for a whole region, and clients that pay for their distance. |
 | [seals](seals.md) | A fourth level that withstands lying validators: why two rounds, why handovers, and what it costs. |
 | [two-copies](two-copies.md) | Validators prune only what two other copies hold, and how they count those. |
+| [waivers-by-consent](waivers-by-consent.md) | A waiver binds only the clients that name it, and a lane refuses a change that would need one. |
 | [choosing-a-side](choosing-a-side.md) | One rule says which side of a fork `compare`, `export` and a refill take; an archive follows its bucket. |
 | [diagnosing-halts](diagnosing-halts.md) | Each node samples itself and its peers, names what is wrong with each, and damps what it logs. |
 | [devnet-processes](devnet-processes.md) | Ports and processes that leave nothing behind. |

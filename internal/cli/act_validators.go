@@ -122,7 +122,8 @@ func (f *editFlags) newEpoch(number, lowest chain.Epoch, previous *chain.Committ
 
 type draftValidatorsCommand struct {
 	editFlags
-	AllowHalt     bool `help:"Make the change even if no majority of the new validators is ready, so that the chain halts until one is. Every signer is shown this."`
+	AllowHalt     bool `help:"Make the change even if no majority of the new validators is ready, so that the chain halts until one is. It includes --end-sealing. Every signer is shown this."`
+	EndSealing    bool `help:"Make the change even if a third of the validators cannot hand over, so that nothing is sealed without a waiver. Every signer is shown this."`
 	GiveUpHistory bool `help:"Make the change even if no validator that stays holds the history of those that are removed. Every signer is shown this."`
 	draftFlags
 }
@@ -150,7 +151,10 @@ func (c *draftValidatorsCommand) Run(ctx context.Context, out io.Writer) error {
 	}
 	defer connected.Close()
 	committee := connected.Network().Committee
-	change := &chain.SetValidators{Follows: committee.BegunBy(), AllowHalt: c.AllowHalt, GiveUpHistory: c.GiveUpHistory}
+	change := &chain.SetValidators{Follows: committee.BegunBy(), AllowHalt: c.AllowHalt, GiveUpHistory: c.GiveUpHistory, EndSealing: c.EndSealing}
+	if c.EndSealing && !committee.Protocol.Rules().NamesEndOfSealing {
+		return exitError{fmt.Errorf("version %d of the protocol has no --end-sealing: give --allow-halt, which includes it", committee.Protocol), exitUsage}
+	}
 	if change.NewEpoch, err = c.newEpoch(committee.Epoch+1, committee.Epoch+1, committee); err == nil {
 		_, err = change.Seats(committee)
 	}

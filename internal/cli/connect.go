@@ -22,8 +22,9 @@ import (
 
 // clientFlags say which nodes a client command talks to.
 type clientFlags struct {
-	Node       []string `env:"KESTREL_NODE" default:"http://127.0.0.1:7400" placeholder:"URL" help:"Nodes to use, the nearest first (default: ${default})."`
-	ParentNode []string `env:"KESTREL_PARENT_NODE" placeholder:"URL" help:"In the successor of an ended chain: nodes of that chain, for its payments."`
+	Node       []string     `env:"KESTREL_NODE" default:"http://127.0.0.1:7400" placeholder:"URL" help:"Nodes to use, the nearest first (default: ${default})."`
+	ParentNode []string     `env:"KESTREL_PARENT_NODE" placeholder:"URL" help:"In the successor of an ended chain: nodes of that chain, for its payments."`
+	Waivers    []chain.Hash `env:"KESTREL_WAIVERS" placeholder:"DIGEST" help:"Take seals across these waivers of the operators, although they withstand only about a sixth of the validators."`
 	chainFlags
 	trustFlags
 }
@@ -89,7 +90,7 @@ func (f *clientFlags) config(ctx context.Context, urls ...string) (client.Config
 	}
 	token, err := f.token()
 	dial, _ := ctx.Value(dialerKey{}).(dialer)
-	return client.Config{URLs: urls, ParentURLs: f.ParentNode, ChainID: f.ChainID, TLS: trust, Token: token, DialContext: dial}, err
+	return client.Config{URLs: urls, ParentURLs: f.ParentNode, ChainID: f.ChainID, Waivers: f.Waivers, TLS: trust, Token: token, DialContext: dial}, err
 }
 
 func (f *clientFlags) connect(ctx context.Context) (*client.Client, error) {

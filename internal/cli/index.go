@@ -68,7 +68,7 @@ type indexCommand struct {
 func (*indexCommand) Help() string { return settingsHelp }
 
 func (c *indexCommand) Run(ctx context.Context) error {
-	nodes := client.Config{URLs: slices.Concat(c.Node, c.Archive), ParentURLs: c.ParentNode, ChainID: c.ChainID}
+	nodes := client.Config{URLs: slices.Concat(c.Node, c.Archive), ParentURLs: c.ParentNode, ChainID: c.ChainID, Waivers: c.Waivers}
 	if err := nodes.CheckURLs(); err != nil {
 		return wrongSettings(err)
 	}

@@ -82,7 +82,7 @@ type draftWaiverCommand struct {
 }
 
 func (*draftWaiverCommand) Help() string {
-	return "Read docs/seals.md first. A waiver weakens the seals for good, so first try to start the former validators, with their disks and keys."
+	return "Read docs/seals.md first. A waiver weakens the seals for good, and every client must name it, so first try to start the former validators, with their disks and keys."
 }
 
 func (w *draftWaiverCommand) Run(ctx context.Context, out io.Writer) error {

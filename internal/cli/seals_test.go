@@ -67,3 +67,23 @@ func TestAWaiverCountsTheVotesThatAnyNodeHas(t *testing.T) {
 		}
 	}
 }
+
+func TestACommandTakesASealAcrossAWaiverOnlyIfItNamesThat(t *testing.T) {
+	c := rpctest.StartIn(chain.LatestProtocol, nil, 1, rpc.Limits{})
+	defer c.Close()
+	node := c.Nodes[0]
+	node.ChangeValidators(chain.Edit{Kind: chain.RemoveValidator, Validator: 3}) // Of four, a majority needs no waiver.
+	node.ChangeValidators(c.Rekey(1))
+	network, handover := node.Network(), node.Handover(2, 2)
+	handover.Waiver = &chain.EndProof{Act: network.WaiverAct(network.Committee)}
+	for _, key := range c.OperatorKeys {
+		handover.Waiver.Act.Approve(key)
+	}
+	succeed(t, node.Seals().Handovers.Take(node.Handover(1, 4), handover))
+	succeed(t, node.Seals().Keep(node.Attest(chain.Attestation{Stage: chain.StageSeal, Header: node.Finalize().Header}, network.Members())))
+	balance, digest := []string{"balance", c.Address(0).String(), "--level", "sealed", "--node", node.URL}, handover.Waiver.Act.Digest().String()
+	succeed(t, run(t.Context(), append(balance, "--waivers", digest), io.Discard))
+	if err := run(t.Context(), balance, io.Discard); err == nil || !strings.Contains(err.Error(), digest) {
+		t.Errorf("without the waiver: %v", err)
+	}
+}

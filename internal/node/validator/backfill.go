@@ -25,12 +25,8 @@ func (n *node) newBackfill() *backfill.Backfill {
 // refuseRemoval refuses an act that would remove the last holder of some history. As with one that would halt the chain, execution cannot know that.
 // If soon is true, the refusal may pass within a moment. It runs on the loop.
 func (n *node) refuseRemoval(payment *chain.Payment) (refusal *api.Error, soon bool) {
-	if payment.Act == nil {
-		return nil, false
-	}
-	change, ok := payment.Act.Change.(*chain.SetValidators)
-	epoch, governance := n.core.Network.Epoch, n.core.Replica.Head().Governance()
-	if !ok || change.GiveUpHistory || change.Epoch <= epoch || governance.Ending(epoch) != nil || !governance.IsDue(payment.Act, chain.SlotAt(n.core.ChainTime())) {
+	change := n.dueChange(payment)
+	if change == nil || change.GiveUpHistory {
 		return nil, false // Whatever else is wrong, the lane says.
 	}
 	if err := n.backfill.CheckChange(n.self, change, n.core.HasLoaded); err != nil {

@@ -72,6 +72,9 @@ func (d *door) offer(signed []admission.Caller) {
 			if refusal == nil {
 				refusal, soon = d.node.refuseAbsentNewcomers(c.Payment)
 			}
+			if refusal == nil {
+				refusal = d.node.refuseEndOfSealing(c.Payment)
+			}
 			if soon {
 				d.offerLater(c)
 				continue

@@ -53,11 +53,8 @@ func (n *node) refuseAbsentNewcomers(payment *chain.Payment) (refusal *api.Error
 
 // additionsIn returns the edits by which an act of the operators adds validators, unless it allows a halt.
 func (n *node) additionsIn(payment *chain.Payment) []chain.Edit {
-	if !payment.ChangesValidators() {
-		return nil
-	}
-	change, epoch, governance := payment.Act.Change.(*chain.SetValidators), n.core.Network.Epoch, n.core.Replica.Head().Governance()
-	if change.AllowHalt || change.Epoch <= epoch || governance.Ending(epoch) != nil || !governance.IsDue(payment.Act, chain.SlotAt(n.core.ChainTime())) {
+	change := n.dueChange(payment)
+	if change == nil || change.AllowHalt {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(change.Edits), func(edit chain.Edit) bool { return edit.Kind != chain.AddValidator })

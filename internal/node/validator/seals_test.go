@@ -182,7 +182,7 @@ func TestARemovedValidatorHandsOverWithoutALink(t *testing.T) {
 	})
 }
 
-func TestOnlyTheOperatorsCanWaiveAHandoverAndClientsAreTold(t *testing.T) {
+func TestOnlyTheOperatorsCanWaiveAHandoverAndOnlyForClientsThatNameThat(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		n := newSealingNetwork(t, 3)
 		n.expectSealed(n.members[0].url)
@@ -204,8 +204,19 @@ func TestOnlyTheOperatorsCanWaiveAHandoverAndClientsAreTold(t *testing.T) {
 		}
 		n.check(waive())
 		url, _ := n.startReader()
-		if waived := n.expectSealed(url).Seal.Handovers.Waived(); !slices.Equal(waived, []chain.Epoch{1}) {
-			t.Errorf("the client is told of the waivers %v", waived)
+		consenting := must(client.Connect(t.Context(), client.Config{DialContext: n.net.Dialer(nil), URLs: []string{url}, Waivers: []chain.Hash{act.Digest()}}))
+		defer consenting.Close()
+		receipt := must(n.paySealed(consenting, n.purchase(), patience))
+		if n.check(receipt.VerifySeal(c.Network(), act.Digest())); !errors.Is(receipt.VerifySeal(c.Network()), chain.ErrWaived) {
+			t.Error("the receipt verifies without its waiver")
+		}
+		declined, expired := n.purchase(), n.purchase()
+		declined.Amount, expired.Expiry = chaintest.Funds+1, chain.ExpiryAt(time.Now().Add(-time.Second))
+		for _, p := range []chain.Purchase{expired, declined, n.purchase()} {
+			n.expectPause(n.connect(url), p, act.Digest().String())
+		}
+		if _, err := c.Balance(t.Context(), n.Address(1), chain.Sealed); !errors.Is(err, chain.ErrWaived) {
+			t.Errorf("a sealed balance: %v", err)
 		}
 	})
 }
@@ -238,4 +249,36 @@ func TestTheSidesOfAForkKeepEvidenceAgainstThoseWhoSignedForBoth(t *testing.T) {
 			return err
 		})
 	})
+}
+
+func TestALaneRefusesAChangeThatWouldEndSealingUnlessTheActSaysSo(t *testing.T) {
+	for name, c := range map[string]struct {
+		validators int
+		// forgets has validator 1 run on without its note, so that it is in touch but cannot hand over.
+		forgets, endSealing, refused bool
+	}{
+		"three of four can hand over": {validators: 4},
+		"two of three can":            {validators: 3, refused: true},
+		"two of four can":             {validators: 4, forgets: true, refused: true},
+		"the act says so":             {validators: 3, endSealing: true},
+	} {
+		memnet.Run(t, name, func(t *testing.T) {
+			n := newSealingNetwork(t, c.validators)
+			n.expectSealed(n.members[0].url)
+			if n.stop(2); c.forgets {
+				n.stop(1)
+				n.adjust = append(n.adjust, func(_ int, config *Config) { config.RecordPrefix += ".new" })
+				n.start(1)
+			}
+			time.Sleep(10 * time.Second)
+			n.Slot = chain.SlotAt(time.Now())
+			change := &chain.SetValidators{GiveUpHistory: true, EndSealing: c.endSealing, NewEpoch: chain.NewEpoch{
+				Epoch: 1, Protocol: chain.LatestProtocol, Succession: chain.SuccessionHash(nil), Edits: []chain.Edit{{Kind: chain.RemoveValidator, Validator: 2}},
+			}}
+			_, err := n.connect(n.members[0].url).Submit(t.Context(), n.Act(0, change))
+			if (err != nil) != c.refused || c.refused && !strings.Contains(err.Error(), "would end sealing") {
+				t.Errorf("got %v", err)
+			}
+		})
+	}
 }

@@ -2,12 +2,12 @@ package seal_test
 
 import (
 	"encoding/json"
+	"errors"
 	"slices"
 	"testing"
 
 	"kestrel/chain"
 	"kestrel/internal/lab/chaintest"
-	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/state/replica"
 )
 
@@ -50,8 +50,9 @@ func TestAProofOfASealCannotBeForged(t *testing.T) {
 	waived, otherBase := copyOf(t, sound), *network.Committee
 	waive(21, waiver(*network.Committee, net.OperatorKeys...))(&waived)
 	otherBase.Base = early
+	named := network.WaiverAct(network.Committee).Digest()
 	for _, proof := range []chain.SealProof{sound, waived} {
-		if err := new(copyOf(t, proof)).Verify(network, early.Position()); err != nil {
+		if err := new(copyOf(t, proof)).Verify(network, early.Position(), named); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -74,7 +75,7 @@ func TestAProofOfASealCannotBeForged(t *testing.T) {
 		"an empty waiver":          waive(21, new(chain.EndProof)),
 	} {
 		forged := copyOf(t, sound)
-		if forge(&forged); forged.Verify(network, early.Position()) == nil {
+		if forge(&forged); forged.Verify(network, early.Position(), named, network.WaiverAct(&otherBase).Digest(), net.EndProof().Act.Digest()) == nil {
 			t.Errorf("a proof with %s holds", name)
 		}
 	}
@@ -145,7 +146,7 @@ func TestAPledgeCountsOnlyOnItsOwnSideThoughBothExecutedOneAct(t *testing.T) {
 }
 
 // Validators 0 to 26 seal one side, and 19 to 39 hand over on the other.
-func TestKnownIssueEightLiarsSealTwoSidesAcrossAWaiver(t *testing.T) {
+func TestEightLiarsSealASecondSideOnlyForThoseWhoNameTheWaiver(t *testing.T) {
 	net := chaintest.NewNetworkIn(chain.LatestProtocol, 40, 2, 0)
 	one, other := net.NewNode(replica.Options{}), net.NewNode(replica.Options{})
 	paid := one.Finalize(net.Purchase(0, 1, 1)).Header
@@ -162,5 +163,12 @@ func TestKnownIssueEightLiarsSealTwoSidesAcrossAWaiver(t *testing.T) {
 		handover.Waiver.Act.Approve(key)
 	}
 	second := chain.SealProof{Seal: other.Attest(chain.Attestation{Stage: chain.StageSeal, Header: rival}, 21), Handovers: chain.Handovers{handover}}
-	knownissue.Expect(t, "both sides are sealed", first.Verify(one.Network(), paid.Position()) == nil && second.Verify(network, rival.Position()) == nil)
+	if err := errors.Join(first.Verify(one.Network(), paid.Position()), second.Verify(network, rival.Position(), handover.Waiver.Act.Digest())); err != nil {
+		t.Fatal(err)
+	}
+	for _, waivers := range [][]chain.Hash{nil, {network.BegunBy()}} {
+		if err := second.Verify(network, rival.Position(), waivers...); !errors.Is(err, chain.ErrWaived) {
+			t.Errorf("with the waivers %v, the second side gives %v", waivers, err)
+		}
+	}
 }

@@ -111,6 +111,8 @@ export interface Config {
   chainId?: string;
   /** Nodes of the ended chains that this one goes on from, if any. Only they have the receipts of those. */
   parentUrls?: readonly string[];
+  /** The digests of the operators' waivers that the client accepts. Seals across one withstand only about a sixth of the validators, so behind any other nothing is sealed. */
+  waivers?: readonly string[];
   /** Is shown to every node, for those that keep strangers out. Use it only with https URLs. */
   token?: string;
   /** The client reads these keys' accounts with them: see `logIn`. */
@@ -129,7 +131,16 @@ export interface Order extends Omit<Sale, "open" | "reusable"> {
   lifetimeMs?: number;
 }
 
-const CONFIG: Members<Config> = { urls: 1, chainId: 1, parentUrls: 1, token: 1, keys: 1, patienceMs: 1, hedge: 1 };
+const CONFIG: Members<Config> = {
+  urls: 1,
+  chainId: 1,
+  parentUrls: 1,
+  waivers: 1,
+  token: 1,
+  keys: 1,
+  patienceMs: 1,
+  hedge: 1,
+};
 const TERMS = { payee: 1, amount: 1, reference: 1, lifetimeMs: 1, parts: 1, holdMs: 1 } as const;
 const SALE: Members<Sale> = { ...TERMS, open: 1, reusable: 1 };
 const ORDER: Members<Order> = { payer: 1, ...TERMS };
@@ -161,7 +172,7 @@ export class Client {
       .map((successor) => {
         const { parentUrls = [], token } = config;
         const theirs = new Nodes([...parentUrls], nodes.patienceMs, successor.genesis.parent!.chain_id, token);
-        theirs.logins = nodes.logins;
+        [theirs.logins, theirs.waivers] = [nodes.logins, nodes.waivers];
         return new Parent(successor, theirs);
       });
     this.#nodes = nodes;
@@ -222,6 +233,7 @@ export class Client {
       throw new MalformedError("a token is one word, with no line break");
     const pinned = chainId === undefined ? undefined : toHex(bytes32(chainId));
     const nodes = new Nodes([...urls], patienceMs, pinned, token, ahead);
+    nodes.waivers = (config.waivers ?? []).map((digest) => toHex(bytes32(digest)));
     const client = new Client(nodes, await nodes.first(), { ...config });
     await client.#timekeeper.start();
     return client;

@@ -98,6 +98,8 @@ export class Nodes {
   /** The latest of those that has been made, for each node. */
   readonly #linked = new Map<number, Link>();
   readonly #connections = new Set<Connection>();
+  /** As in `Config`. */
+  waivers: readonly Hex[] = [];
 
   constructor(
     readonly urls: readonly string[],

@@ -1,7 +1,7 @@
 // Seals and handovers, as docs/protocol.md defines them.
 
 import type { Handover, Header, Hex, Position, ProvenReceipt, SealProof } from "./api.js";
-import { Tag, bytes32, hash, join, toHex, u32, u64, u8 } from "./bytes.js";
+import { Tag, bytes32, fromHex, hash, join, toHex, u32, u64, u8 } from "./bytes.js";
 import { readApproved } from "./ending.js";
 import { ProofError } from "./errors.js";
 import { climb, strictly } from "./merkle.js";
@@ -9,6 +9,8 @@ import { type Committee, type Network, epochOf, verifyAnchor, verifyVotes } from
 import { verifyReceipt } from "./proof.js";
 
 const WAIVER_CODE = 15;
+/** The bytes that the operators sign: the frame of every act, and then the change. */
+const WAIVER_SIZE = 45 + 85;
 const ZERO = new Uint8Array(32);
 
 export const hasSeals = ({ protocol }: Committee): boolean => protocol >= 3;
@@ -57,6 +59,18 @@ export function checkSeal(network: Network, proof: SealProof, known: readonly Ha
   });
 }
 
+/** Takes what checkSeal has returned, and says why it does not count if it rests on a waiver other than these. */
+export function waiverFault({ seal, handovers = [] }: SealProof, waivers: readonly string[]): string | undefined {
+  for (const { epoch, waiver } of handovers) {
+    if (!waiver || epoch > epochOf(seal.header.term)) continue;
+    const digest = toHex(hash(Tag.act, fromHex(waiver.act.raw).slice(0, WAIVER_SIZE)));
+    if (!waivers.some((named) => toHex(bytes32(named)) === digest)) {
+      return `the seal rests on a waiver that this client does not name: ${digest}, of epoch ${epoch}`;
+    }
+  }
+  return undefined;
+}
+
 /** Returns the hash that the sealed chain has at a seq, or throws a ProofError. It checks no signature. */
 export function sealedAt({ seal: { header }, ancestor }: SealProof, seq: number): Hex {
   return strictly(() => {
@@ -73,13 +87,15 @@ export function endOfBlock({ proof }: ProvenReceipt): Header {
   return proof.headers.find(({ closes }) => closes)!;
 }
 
-/** Checks a sealed receipt again, against the validators' keys and without any node, or throws a ProofError. */
-export function verifySeal(network: Network, receipt: ProvenReceipt): void {
+/** Checks a sealed receipt again, against the validators' keys and without any node, or throws a ProofError. The waivers are as in `Config`. */
+export function verifySeal(network: Network, receipt: ProvenReceipt, waivers: readonly string[] = []): void {
   if (verifyReceipt(network, receipt, receipt.proof) !== "final" || !receipt.seal) {
     throw new ProofError("the receipt is not final, or has no seal");
   }
-  const end = endOfBlock(receipt);
-  if (sealedAt(checkSeal(network, receipt.seal), end.seq) !== end.hash) {
+  const [end, proof] = [endOfBlock(receipt), checkSeal(network, receipt.seal)];
+  if (sealedAt(proof, end.seq) !== end.hash) {
     throw new ProofError("another block is sealed in the place of the receipt's");
   }
+  const fault = waiverFault(proof, waivers);
+  if (fault) throw new ProofError(fault);
 }

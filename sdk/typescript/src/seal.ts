@@ -13,7 +13,7 @@ import {
 } from "./errors.js";
 import type { Network } from "./network.js";
 import type { Link } from "./nodes.js";
-import { checkSeal, endOfBlock, hasSeals, sealedAt } from "./seal-proof.js";
+import { checkSeal, endOfBlock, hasSeals, sealedAt, waiverFault } from "./seal-proof.js";
 import { Tour } from "./tour.js";
 import { abortable, sleep } from "./wait.js";
 
@@ -56,6 +56,8 @@ async function fetchSeal(tour: Tour, link: Link, seq: number, slot: number): Pro
   await tour.nodes.reachEpochOf(link, { anchor: { headers: [seal.header] } });
   const proof = checkSeal(link.network, { ...answer, seal }, known);
   if (seq > 0) sealedAt(proof, seq);
+  const fault = waiverFault(proof, tour.nodes.waivers);
+  if (fault) throw new NotSealedError(fault); // It is not kept, since the missing votes may yet come.
   if (proof.handovers!.length > (handovers.get(link.network)?.length ?? 0)) {
     handovers.set(link.network, structuredClone(proof.handovers!));
   }

@@ -24,7 +24,6 @@ const order = (amount: bigint, lifetimeMs = 55_000) => ({
   amount,
   lifetimeMs,
 });
-const pay = (amount: bigint) => client.pay(devnet.key(0), client.prepare(order(amount)), sealed);
 
 async function decide(...draft: string[]): Promise<void> {
   const kestrel = (...args: string[]) => promisify(execFile)(devnet.kestrel, args);
@@ -64,24 +63,38 @@ test("with a third down nothing is sealed, until the operators waive a handover"
   process.kill(devnet.pid(devnet.validators[2]!), "SIGSTOP");
   try {
     await untilPaused(/3 of the 3/, signal);
-    const [waiting, expiring] = [
-      pay(1n),
-      client.wait(sdk.purchaseId(client.prepare(order(1n, 1))), sealed).catch((no) => no),
-    ];
+    const [purchase, expired] = [client.prepare(order(1n)), sdk.purchaseId(client.prepare(order(1n, 1)))];
+    const giveUp = new AbortController();
+    const until = { ...sealed, signal: giveUp.signal };
+    const unasked = [client.pay(devnet.key(0), purchase, until), client.wait(expired, until)];
     let answered = false;
-    void Promise.race([waiting, expiring]).then(() => (answered = true));
+    for (const outcome of unasked) void outcome.catch(() => {}).then(() => (answered = true));
     await assert.rejects(client.balance(shop, sealed), { name: "NotSealedError", message: /3 of the 3/ });
-    await decide("validators", "--remove=2", "--give-up-history");
+    await decide("validators", "--remove=2", "--give-up-history", "--end-sealing");
     await untilPaused(/handed over/, signal);
     assert.equal(answered, false);
 
     while (
       await decide("waiver").catch((failure) => /even a waiver needs/.test(failure.stderr) || Promise.reject(failure))
     );
-    const receipt = await waiting;
-    assert.ok((await expiring) instanceof sdk.ExpiredError);
+    const shown = await promisify(execFile)(devnet.kestrel, [
+      "act",
+      "show",
+      join(devnet.folder, "waiver.act"),
+      "--json",
+    ]);
+    const waivers = [JSON.parse(shown.stdout).digest as string];
+    const consenting = await sdk.Client.connect({ urls: devnet.validators.slice(0, 2), waivers });
+    after(() => consenting.close());
+    const receipt = await consenting.pay(devnet.key(0), purchase, sealed);
+    await assert.rejects(consenting.wait(expired, sealed), sdk.ExpiredError);
+    await assert.rejects(client.balance(shop, sealed), { name: "NotSealedError", message: new RegExp(waivers[0]!) });
+    assert.equal(answered, false);
+    giveUp.abort();
     assert.ok(receipt.seal!.handovers![0]!.waiver);
-    sdk.verifySeal(client.network, receipt);
+    sdk.verifySeal(client.network, receipt, waivers);
+    assert.throws(() => sdk.verifySeal(client.network, receipt), /does not name/);
+    assert.throws(() => sdk.verifySeal(client.network, receipt, [client.network.chainId]), /does not name/);
     const forgeries: Record<string, (proof: sdk.SealProof) => unknown> = {
       "too few seals": ({ seal }) => seal.votes.pop(),
       "one seal twice": ({ seal }) => (seal.votes[1] = seal.votes[0]!),
@@ -95,7 +108,7 @@ test("with a third down nothing is sealed, until the operators waive a handover"
     for (const [name, forge] of Object.entries(forgeries)) {
       const forged = structuredClone(receipt);
       forge(forged.seal!);
-      assert.throws(() => sdk.verifySeal(client.network, forged), sdk.ProofError, name);
+      assert.throws(() => sdk.verifySeal(client.network, forged, waivers), sdk.ProofError, name);
     }
   } finally {
     process.kill(devnet.pid(devnet.validators[2]!), "SIGCONT");
