@@ -133,7 +133,7 @@ func TestThePreviousReleasePaysAtAPrivateNodeBeforeTheSwitch(t *testing.T) {
 	}
 	request := strings.TrimSpace(old("kestrel:", "request", "--to", upgradeShop.String(), "--amount", "2"))
 	old("final", "pay", request, "--key", "keys/account-0.key")
-	old("is private", "receipt", request)
+	old("is private", "statement", upgradeShop.String())
 	old("final: 2.00", "receipt", request, "--node-token", "shop.token")
 }
 

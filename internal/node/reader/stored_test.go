@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrel/chain"
 	"kestrel/internal/lab/buckettest"
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/node/verify"
@@ -18,22 +19,25 @@ import (
 	"kestrel/internal/state/store"
 )
 
-// testdata/0.2.0.zip holds what commit 326af735 wrote in three runs, on the chain that newStocked and payApart make:
+// testdata/0.2.0.zip and 0.3.0.zip hold what the commits 326af735 and 01de7036 wrote in three runs, on the chain that newStocked and payApart make:
 // the folders of an archive and of a plain read node, and the archive's bucket.
-func TestWhatThePreviousReleaseStoredOpensWhole(t *testing.T) { openPreviousRelease(t, nil) }
-
-func TestThePreviousReleasesBucketOpensWholeOnSeaweedFS(t *testing.T) {
-	openPreviousRelease(t, buckettest.StartSeaweed(t).Mirrors())
+func TestWhatEarlierReleasesStoredOpensWhole(t *testing.T) {
+	t.Run("0.2.0", func(t *testing.T) { openStored(t, "0.2.0", 3, nil) })
+	t.Run("0.3.0", func(t *testing.T) { openStored(t, "0.3.0", 4, nil) })
 }
 
-func openPreviousRelease(t *testing.T, mirror func(*buckettest.Fake) bucket.Bucket) {
+func TestThePreviousReleasesBucketOpensWholeOnSeaweedFS(t *testing.T) {
+	openStored(t, "0.3.0", 4, buckettest.StartSeaweed(t).Mirrors())
+}
+
+func openStored(t *testing.T, release string, version chain.Protocol, mirror func(*buckettest.Fake) bucket.Bucket) {
 	for _, folder := range []string{"archive", "empty", "reader"} {
 		memnet.Run(t, folder, func(t *testing.T) {
 			stored := t.TempDir()
-			zipped, err := zip.OpenReader("testdata/0.2.0.zip")
+			zipped, err := zip.OpenReader("testdata/" + release + ".zip")
 			check(t, err)
 			check(t, errors.Join(os.CopyFS(stored, zipped), zipped.Close()))
-			a, data, isArchive := newStocked(t, 3), filepath.Join(stored, folder), folder != "reader"
+			a, data, isArchive := newStocked(t, version), filepath.Join(stored, folder), folder != "reader"
 			if a.retainAll, a.mirror = true, mirror; isArchive {
 				a.bucket = a.bucketOf(os.DirFS(filepath.Join(stored, "bucket")))
 			}

@@ -26,7 +26,7 @@ import (
 var saveFolder = flag.String("save-folder", "", "where to save a validator's folder, as a new one for testdata/folders")
 
 // A stored folder is a sole validator's, after a payment, a checkpoint, and from format 7 on a change of its address.
-// Formats 8 and 9 also have a restart, and later ones an added key and a hold. 0.2.0.zip is what that release wrote.
+// Formats 8 and 9 also have a restart, and later ones an added key and a hold. 0.2.0.zip and 0.3.0.zip are what those releases wrote.
 const storedFolderAge, storedHold = 40 * time.Second, 7 * chain.Unit
 
 // If this fails, something on the disk has changed its meaning. Raise the store's formatVersion, read the
