@@ -31,6 +31,8 @@ type bucketSeed struct {
 	*daemon.Settings
 	node     *daemon.Daemon
 	asWriter func(func())
+	// passed are the catalogs that end no later than the lock. No search downloads them again.
+	passed []chain.Hash
 }
 
 func (b *bucketSeed) lock() chain.Header { return *b.node.Replica.Tip(chain.Locked) }
@@ -50,7 +52,7 @@ func (b *bucketSeed) run(ctx context.Context) {
 }
 
 func (b *bucketSeed) search(ctx context.Context) error {
-	saved, err := b.node.Store.OtherSaves(ctx, filepath.Join(b.Data, followingName))
+	saved, err := b.node.Store.OtherSaves(ctx, filepath.Join(b.Data, followingName), b.passed...)
 	if err != nil {
 		return err
 	}
@@ -59,6 +61,11 @@ func (b *bucketSeed) search(ctx context.Context) error {
 	folders, damage := saves.Survey(ctx, b.Genesis, saved, &successor.Holder{Standing: successor.Standing{Lock: lock}})
 	if damage != nil && !store.IsDamage(damage) {
 		return damage
+	}
+	for _, f := range folders {
+		if f.Lock.Seq <= lock.Seq {
+			b.passed = append(b.passed, slices.DeleteFunc(f.Catalogs, func(c chain.Hash) bool { return slices.Contains(b.passed, c) })...)
+		}
 	}
 	names := onward(folders, &lock)
 	if len(names) == 0 {

@@ -111,3 +111,18 @@ func TestABucketWithTwoSealedSidesGivesNeither(t *testing.T) {
 		}
 	})
 }
+
+func TestACatalogWithoutItsLockDoesNotKeepTheOthersFromRefillingADisk(t *testing.T) {
+	salvageTest(t, func(a *archiving) {
+		a.save(a.TempDir(), 10)
+		other := a.network.NewNodeIn(a.TempDir(), replica.Options{})
+		other.Store.UseBucket(a.bucket, a.network.Network.ID)
+		other.Store.Delete(store.Headers, other.Finalize().Header.Seq)
+		other.Store.Commit()
+		check(a.T, other.Store.Offloader(1<<30).Save(a.Context(), 1))
+		check(a.T, other.Store.Close())
+		if lock, _ := a.runAlone(a.TempDir()); lock.Hash != a.source.Locked().Header.Hash {
+			a.Errorf("it has locked %d of %d", lock.Seq, a.source.Locked().Header.Seq)
+		}
+	})
+}

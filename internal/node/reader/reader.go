@@ -101,7 +101,10 @@ func Run(ctx context.Context, config Config) error {
 	if config.Bucket != nil {
 		offloading := newOffloading(d, &config)
 		group.Go(func() error { offloading.run(ctx); return nil })
-		group.Go(func() error { (&bucketSeed{&config.Settings, d, asWriter}).run(ctx); return nil })
+		group.Go(func() error {
+			(&bucketSeed{Settings: &config.Settings, node: d, asWriter: asWriter}).run(ctx)
+			return nil
+		})
 	} else if config.Archive {
 		group.Go(func() error { return checkCheckpoints(ctx, d.Replica.Snapshots) })
 	}

@@ -21,8 +21,9 @@ type Folder struct {
 	*successor.Holder
 	// Abandoned says that it knows of an epoch that has begun on another side of a fork.
 	Abandoned bool
+	// Catalogs is as in store.Saved.
+	Catalogs []chain.Hash
 
-	catalogs []chain.Hash
 	// base is that of the successor which it knows of, or nil.
 	base   *chain.Header
 	hashes map[uint64]chain.Hash
@@ -57,15 +58,24 @@ func Survey(ctx context.Context, g *genesis.Genesis, saved *store.Saves, beside 
 			}
 		}
 	})
+	if again != nil && !store.IsDamage(again) {
+		return folders, again
+	}
 	return folders, cmp.Or(failures, again)
 }
 
 func visit(ctx context.Context, g *genesis.Genesis, saved *store.Saves, see func(*store.Saved, *replica.Summary)) (failures error) {
 	err := saved.Visit(ctx, func(s *store.Saved) bool {
-		if sum, err := replica.Summarize(g, s.Store); err != nil {
+		sum, err := replica.Summarize(g, s.Store)
+		if err == nil {
+			if see(s, sum); sum.OutOfReach() { // Its silence must not pass for a missing hash.
+				err = store.ErrUnavailable
+			}
+		} else if !errors.Is(err, store.ErrUnavailable) {
+			err = fmt.Errorf("%w: %w", store.ErrCorrupt, err)
+		}
+		if err != nil {
 			failures = errors.Join(failures, fmt.Errorf("%s: %w", s.Name, err))
-		} else {
-			see(s, sum)
 		}
 		return true
 	})
@@ -73,7 +83,7 @@ func visit(ctx context.Context, g *genesis.Genesis, saved *store.Saves, see func
 }
 
 func newFolder(s *store.Saved, sum *replica.Summary) *Folder {
-	f := &Folder{Abandoned: sum.Abandoned(), catalogs: s.Catalogs, hashes: map[uint64]chain.Hash{}}
+	f := &Folder{Abandoned: sum.Abandoned(), Catalogs: s.Catalogs, hashes: map[uint64]chain.Hash{}}
 	f.Holder = &successor.Holder{
 		Name: s.Name, Standing: successor.Standing{Lock: sum.Lock, Rank: sum.Lock.Ballot(), Network: sum.Network}, Report: successor.ReportOf(sum.Network, &sum.Seals),
 		HashAt: func(seq uint64) (chain.Hash, bool) {
@@ -112,10 +122,10 @@ func Unwanted(ctx context.Context, g *genesis.Genesis, saved *store.Saves, log *
 	sides := Allowed(folders)
 	for _, f := range folders {
 		if slices.ContainsFunc(sides, func(s *successor.Side) bool { return slices.Contains(s.Holders, f.Holder) }) {
-			wanted = append(wanted, f.catalogs...)
+			wanted = append(wanted, f.Catalogs...)
 		} else {
 			log.Warn("not refilling from a catalog that is not shown to have every block that may be sealed", "catalog", f.Name, "locked", f.Lock.Seq)
-			unwanted = append(unwanted, f.catalogs...)
+			unwanted = append(unwanted, f.Catalogs...)
 		}
 	}
 	return slices.DeleteFunc(unwanted, func(c chain.Hash) bool { return slices.Contains(wanted, c) }), nil

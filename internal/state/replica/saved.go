@@ -83,6 +83,9 @@ func (s *Summary) HashAt(seq uint64) (_ chain.Hash, known bool) {
 	return header.Hash, true
 }
 
+// OutOfReach is as in SavedBlocks.
+func (s *Summary) OutOfReach() bool { return s.blocks.OutOfReach }
+
 // Abandoned reports whether the folder knows of an epoch that has begun on another side of a fork, while the store is open.
 func (s *Summary) Abandoned() bool {
 	if s.Lock.Term.Epoch() == s.Network.Epoch {

@@ -41,7 +41,7 @@ type Saves struct {
 	// sound and wrong are as readCatalogs returns them.
 	sound []*catalog
 	wrong map[chain.Hash]error
-	// own are the catalogs of the folder that asks.
+	// own are the catalogs that the folder which asks has no use for.
 	own []chain.Hash
 	// dir has the database of the catalog with the present files.
 	dir     string
@@ -53,9 +53,9 @@ func OpenSaves(ctx context.Context, from bucket.Bucket, chainID chain.Hash, dir 
 	return newObjects(from, chainID).openSaves(ctx, dir, nil)
 }
 
-// OtherSaves is OpenSaves for the store's bucket, without the folder's own earlier states.
-func (s *Store) OtherSaves(ctx context.Context, dir string) (*Saves, error) {
-	return s.remote.openSaves(ctx, dir, s.ownCatalogs())
+// OtherSaves is OpenSaves for the store's bucket, without the folder's own earlier states, and without the catalogs that it is given.
+func (s *Store) OtherSaves(ctx context.Context, dir string, without ...chain.Hash) (*Saves, error) {
+	return s.remote.openSaves(ctx, dir, append(s.ownCatalogs(), without...))
 }
 
 func (b *objects) openSaves(ctx context.Context, dir string, own []chain.Hash) (*Saves, error) {
