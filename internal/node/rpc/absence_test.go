@@ -229,3 +229,20 @@ func TestASuccessorProvesAbsenceFromItsStart(t *testing.T) {
 		m.audit(m.node, always, never)
 	})
 }
+
+func TestAHaltedChainProvesWhatItHadClosed(t *testing.T) {
+	for name, options := range map[string]replica.Options{"by a recent root": {CheckpointEvery: 1000}, "by a checkpoint": {LazyRoots: true, CheckpointEvery: 2}} {
+		memnet.Run(t, name, func(t *testing.T) {
+			m := newMarket(t, chain.LatestProtocol, unlimited)
+			m.trade(3)
+			unsent := m.ID(m.Purchase(0, 1, 1))
+			m.outwait()
+			m.trade(5)
+			node := m.Serve(m.NewNode(options), unlimited)
+			node.Follow(m.node.Node)
+			var answer api.Absence
+			must(t, m.dial(node).Call(t.Context(), api.MethodAbsence, api.AbsenceParams{ID: unsent}, &answer))
+			must(t, answer.Proof.VerifyPurchase(node.Network(), unsent))
+		})
+	}
+}

@@ -101,6 +101,12 @@ func readSegmentPiece(d *chain.Decoder) (piece Piece) {
 
 // Root returns the state root of the ledger that the manifest describes, and what that commits to.
 func (m *Manifest) Root(closing chain.Hash) (chain.Hash, chain.State) {
+	p := m.RootOfAbsence(closing)
+	return p.State.Root(p.AccountsRoot), p.State
+}
+
+// RootOfAbsence returns all of a proof of absence under that root, but for its path and its anchor.
+func (m *Manifest) RootOfAbsence(closing chain.Hash) (p chain.AbsenceProof) {
 	roots, replay := make([]chain.Hash, m.sections), []byte{digestOfMemory}
 	var segments []chain.Hash
 	for i, piece := range m.Pieces {
@@ -115,6 +121,8 @@ func (m *Manifest) Root(closing chain.Hash) (chain.Hash, chain.State) {
 	}
 	state := chain.State{Closing: closing, Accounts: uint64(m.Accounts), Governance: m.governance.Hash(), MarksStandings: m.governance.MarksStandings()}
 	state.Replay = chain.WithRecords(chain.TagReplay.Sum(replay), uint32(len(segments)), chain.NewTree(segments).Root())
-	state.Closed = new(m.closed.summary(m.closed.lasting)).Hash()
-	return state.Root(chain.NewTree(roots).Root()), state
+	p.Closed = m.closed.summary(m.closed.lasting)
+	state.Closed = p.Closed.Hash()
+	p.State, p.AccountsRoot = state, chain.NewTree(roots).Root()
+	return p
 }

@@ -89,15 +89,36 @@ func (s *Set) remove(p chain.Print, depth int) bool {
 	return true
 }
 
-// Root hashes what has changed since the last call.
+func (s *Set) isStale() bool { return s.count > 0 && s.hash == chain.Hash{} }
+
+// Root hashes what has changed since the last call. It goes level by level, so that many hashes and cache misses overlap.
 func (s *Set) Root() chain.Hash {
-	switch {
-	case s.count == 0 || s.hash != chain.Hash{}:
-	case s.children != nil:
-		s.hash = chain.PrintsBranch(s.children[0].Root(), s.children[1].Root())
-	default:
-		var room [8 * chain.PrintsPerPage]byte
-		s.hash = chain.PrintsLeaf(chain.AppendPrints(room[:0], s.page))
+	if !s.isStale() {
+		return s.hash
+	}
+	stale, levels := []*Set{s}, []int{0}
+	for start := 0; start < len(stale); start = levels[len(levels)-1] {
+		levels = append(levels, len(stale))
+		for _, node := range stale[start:] {
+			for i := 0; node.children != nil && i < len(node.children); i++ {
+				if child := &node.children[i]; child.isStale() {
+					stale = append(stale, child)
+				}
+			}
+		}
+	}
+	sums := chain.NewSums()
+	defer sums.Release()
+	var room [8 * chain.PrintsPerPage]byte
+	for level := len(levels) - 1; level > 0; level-- {
+		for _, node := range stale[levels[level-1]:levels[level]] {
+			if c := node.children; c != nil {
+				sums.Sum(&node.hash, chain.TagBranch, c[0].hash[:], c[1].hash[:])
+			} else {
+				sums.Sum(&node.hash, chain.TagPrints, chain.AppendPrints(room[:0], node.page))
+			}
+		}
+		sums.Flush()
 	}
 	return s.hash
 }

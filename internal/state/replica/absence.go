@@ -3,8 +3,8 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
-	"sync/atomic"
 
 	"kestrel/api"
 	"kestrel/chain"
@@ -18,20 +18,32 @@ var errPresent = fmt.Errorf("it has been settled or paid, so its absence is %w",
 // so history that is missing or damaged gives an error, and never a wrong answer.
 type Absences struct {
 	replica *Reader
-	// latest is the last anchored root that a proof was taken from. It serves every second that it covers.
-	latest atomic.Pointer[api.Absence]
-	sets   recall[prints.Set]
+	sets    recall[prints.Set]
+
+	mu     sync.Mutex
+	recent []recentRoot
 
 	// endMu guards ended, which is worked out for the first proof about an ended chain.
 	endMu sync.Mutex
 	ended *endedSets
 }
 
+// An anchoredRoot is like PendingProof.Result, for all of a proof but its path among the seconds.
+type anchoredRoot func() (answer api.Absence, done bool, err error)
+
+type recentRoot struct {
+	through chain.Expiry
+	result  anchoredRoot
+}
+
+// keptRoots is in seconds, and reaches back to a validator's latest checkpoint.
+const keptRoots = 64
+
 // A PendingAbsence is a proof of absence in the making.
 type PendingAbsence struct {
 	absences *Absences
 	claim    chain.Absence
-	root     *PendingProof[api.Absence]
+	root     anchoredRoot
 }
 
 // Prove starts a proof. It fails with ErrNotFound unless a final block is past the expiry, and with ErrPruned if the chain proved no absence then.
@@ -44,37 +56,73 @@ func (as *Absences) Prove(claim chain.Absence) (*PendingAbsence, error) {
 		return nil, fmt.Errorf("no final block is past that expiry, so its absence is %w", ErrNotFound)
 	}
 	p := &PendingAbsence{absences: as, claim: claim}
-	if latest := as.latest.Load(); claim.ForgottenAt == 0 && latest != nil && as.serves(&latest.Proof, claim) {
-		return p, nil
+	if claim.ForgottenAt == 0 {
+		if p.root = as.earliestRoot(claim.Expiry); p.root != nil {
+			return p, nil
+		}
 	}
-	p.root = &PendingProof[api.Absence]{replica: r}
-	p.root.takePath = func(l *ledger.Ledger, state chain.State) {
-		proof := chain.AbsenceProof{AbsencePath: chain.AbsencePath{Closed: l.Closed()}, State: state, AccountsRoot: l.AccountsRoot()}
+	pending := &PendingProof[api.Absence]{replica: r}
+	pending.takePath = func(l *ledger.Ledger, state chain.State) {
+		proof := rootOfAbsence(l, state)
 		if claim.ForgottenAt != 0 {
 			proof.Page, proof.Path, _ = l.ProveLasting(claim.Print)
 		}
-		p.root.answer = func(anchor chain.Anchor, asOf api.AsOf) api.Absence {
-			proof.Anchor = anchor
-			return api.Absence{Proof: proof, AsOf: asOf}
-		}
+		pending.answer = answerWith(proof)
 	}
-	return p, r.queueProof(&p.root.proofRequest)
+	p.root = pending.Result
+	return p, r.queueProof(&pending.proofRequest)
 }
 
-// serves reports whether an earlier proof's root covers a claim, and is so recent that its seal is easy to show.
-func (as *Absences) serves(earlier *chain.AbsenceProof, claim chain.Absence) bool {
-	return claim.Expiry <= earlier.Closed.Through && earlier.Headers[0].Slot+lifetimeSlots > as.replica.Tip(chain.Final).Slot
+func rootOfAbsence(l *ledger.Ledger, state chain.State) chain.AbsenceProof {
+	return chain.AbsenceProof{AbsencePath: chain.AbsencePath{Closed: l.Closed()}, State: state, AccountsRoot: l.AccountsRoot()}
+}
+
+func answerWith(root chain.AbsenceProof) func(chain.Anchor, api.AsOf) api.Absence {
+	return func(anchor chain.Anchor, asOf api.AsOf) api.Absence {
+		answer := api.Absence{Proof: root, AsOf: asOf}
+		answer.Proof.Anchor = anchor
+		return answer
+	}
+}
+
+// noteRoot keeps a root that the writer has just computed, if it closes another second.
+func (as *Absences) noteRoot(l *ledger.Ledger, state chain.State, block *rootedBlock) {
+	as.mu.Lock()
+	defer as.mu.Unlock()
+	through := block.closing.Slot.ClosedThrough()
+	if n := len(as.recent); state.Closed == (chain.Hash{}) || n > 0 && as.recent[n-1].through == through {
+		return
+	}
+	pending := &PendingProof[api.Absence]{replica: as.replica, answer: answerWith(rootOfAbsence(l, state))}
+	pending.taken.Store(block)
+	as.recent = append(as.recent[max(len(as.recent)-keptRoots+1, 0):], recentRoot{through, pending.Result})
+}
+
+// earliestRoot returns the first that covers an expiry, of the latest checkpoint's and the recent ones, or nil.
+// So it needs no hashing, and serves while the chain is halted or its sealing has paused.
+func (as *Absences) earliestRoot(expiry chain.Expiry) anchoredRoot {
+	if saved := as.replica.Snapshots.latest(); saved != nil && saved.closing().Slot.ClosedThrough() >= expiry {
+		return saved.rootOfAbsence
+	}
+	as.mu.Lock()
+	defer as.mu.Unlock()
+	if i := slices.IndexFunc(as.recent, func(r recentRoot) bool { return r.through >= expiry }); i >= 0 {
+		return as.recent[i].result
+	}
+	return nil
+}
+
+func (s *savedSnapshot) rootOfAbsence() (api.Absence, bool, error) {
+	anchor, closing := s.anchor, s.closing()
+	anchor.Headers = anchor.Headers[slices.IndexFunc(anchor.Headers, func(h chain.Header) bool { return h.StateBlock == closing.Block }):]
+	return answerWith(s.absence())(anchor, api.AsOf{Position: closing.Position()}), true, nil
 }
 
 // Result is as in PendingProof. It may read the disk.
 func (p *PendingAbsence) Result() (answer api.Absence, done bool, err error) {
 	as := p.absences
-	if p.root == nil {
-		answer = *as.latest.Load()
-	} else if answer, done, err = p.root.Result(); !done {
+	if answer, done, err = p.root(); !done {
 		return answer, false, err
-	} else {
-		as.keep(answer)
 	}
 	path := &answer.Proof.AbsencePath
 	if path.Closed.From == 0 {
@@ -87,16 +135,6 @@ func (p *PendingAbsence) Result() (answer api.Absence, done bool, err error) {
 		err = checkAbsence(path, p.claim, path.Closed.Through)
 	}
 	return answer, err == nil, err
-}
-
-// keep makes a proof the latest, unless that covers more.
-func (as *Absences) keep(proven api.Absence) {
-	for {
-		old := as.latest.Load()
-		if old != nil && old.AsOf.Seq >= proven.AsOf.Seq || as.latest.CompareAndSwap(old, &proven) {
-			return
-		}
-	}
 }
 
 // climb sets the page and the path for a claim about a second.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"sort"
+	"sync"
 	"sync/atomic"
 
 	"kestrel/chain"
@@ -103,6 +104,9 @@ type savedSnapshot struct {
 	// unfinished holds some pieces in whose middle a peer's read has ended.
 	unfinished [4]atomic.Pointer[soundPiece]
 
+	// absence is the manifest's root, as proofs of absence need it.
+	absence func() chain.AbsenceProof
+
 	extents []extent
 	// before has the sizes of all the pieces before each, and before the end.
 	before []pieceSizes
@@ -121,6 +125,7 @@ func newSavedSnapshot(head *snapshotHead, encoded []byte, extents []extent) *sav
 		snapshotHead: head, id: snapshotID(encoded), start: append(chain.AppendCount(nil, len(encoded)), encoded...),
 		sums: make([]atomic.Uint64, len(pieces)), extents: extents, before: make([]pieceSizes, len(pieces)+1),
 	}
+	s.absence = sync.OnceValue(func() chain.AbsenceProof { return head.manifest.RootOfAbsence(head.closing().Hash) })
 	for i, piece := range pieces {
 		sum := s.before[i]
 		s.before[i+1] = pieceSizes{sum.shared + piece.Shared, sum.own + piece.Own, sum.inFile + s.inFile(i)}

@@ -66,6 +66,7 @@ func (r *Writer) hashBase() *Chore {
 		b := &r.backlog
 		root, state := r.ledger.Root(b.base.Hash)
 		b.roots[b.base.Block], b.state = root, &state
+		r.Absences.noteRoot(r.ledger, state, &rootedBlock{b.base, root})
 	}}
 }
 
