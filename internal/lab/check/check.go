@@ -18,7 +18,7 @@ var (
 	chainKinds  = []history.Kind{history.KindOpening, history.KindLater, history.KindEpochs, history.KindPartial}
 	clientKinds = []history.Kind{
 		history.KindSend, history.KindSubscribed, history.KindEvent, history.KindAnswer, history.KindBalance, history.KindTip,
-		history.KindUnsubscribed, history.KindProven, history.KindGovernance, history.KindEvidence,
+		history.KindUnsubscribed, history.KindProven, history.KindAbsence, history.KindGovernance, history.KindEvidence,
 	}
 )
 
@@ -187,6 +187,8 @@ func (c *checker) readClients(ctx context.Context, path string) error {
 			h.unsubscribed(r)
 		case *history.Proven:
 			h.proven(r)
+		case *history.Absence:
+			h.absence(r)
 		case *history.Governance:
 			h.governance(r)
 		case *history.Evidence:

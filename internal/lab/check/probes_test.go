@@ -72,6 +72,12 @@ var probePlants = []plant{
 	{name: "no proof", promise: Durable, rule: falseLevel, inRecords: func(r *run) { r.prove().Proof = nil }},
 	{name: "empty proof", promise: Durable, rule: falseLevel, inRecords: func(r *run) { r.prove().Proof = &chain.ReceiptProof{} }},
 	{name: "proof of a lower level", promise: Durable, rule: falseLevel, inRecords: func(r *run) { r.prove().Proof.Certificate = nil }},
+	{name: "false proof of absence", promise: Durable, rule: "a proof of absence does not hold", inRecords: func(r *run) {
+		r.add(&history.Absence{Exchange: exchange("r9", 40), ID: new(chain.Purchase).ID(r.network.ID)})
+	}},
+	{name: "absence of a settled purchase", promise: AtMostOnce, rule: "a settled purchase was called absent", inRecords: func(r *run) {
+		r.add(&history.Absence{Exchange: exchange("r9", 40), ID: r.receipts[35][ordinary].ID})
+	}},
 	{name: "false time of a receipt", promise: SoundLedger, rule: "a receipt differs from the signed payment", inRecords: func(r *run) {
 		r.prove().Receipt.Time += 500
 	}},

@@ -30,6 +30,16 @@ func (h *host) proven(p *history.Proven) {
 	}
 }
 
+// absence checks a proof of absence, and what it claims.
+func (h *host) absence(a *history.Absence) {
+	h.figures.Absences++
+	if h.settlement(a.ID) != nil {
+		h.violate(AtMostOnce, "a settled purchase was called absent", "by %s: %v", a.Node, a.ID)
+	} else if err := a.Result.Proof.VerifyPurchase(h.network, a.ID); err != nil {
+		h.violate(Durable, "a proof of absence does not hold", "that of %s for %v: %v", a.Node, a.ID, err)
+	}
+}
+
 // evidence needs every validator to be honest, as those of a load's network are.
 func (h *host) evidence(e *history.Evidence) {
 	if r := &e.Result; len(r.Evidence) > 0 || len(r.Forks) > 0 || len(r.Equivocations) > 0 {

@@ -78,6 +78,7 @@ type Figures struct {
 	Balances    int `json:"balances"`
 	Tips        int `json:"tips"`
 	Proofs      int `json:"proofs"`
+	Absences    int `json:"absences"`
 	StateRoots  int `json:"state_roots"`
 	Faults      int `json:"faults"`
 	// Dropped counts acceptances that the chain does not hold, and Revocations the events of that type.
@@ -100,9 +101,9 @@ func (f *Figures) countKinds(p *chain.Payment, outcome chain.Outcome) {
 }
 
 func (f Figures) String() string {
-	return fmt.Sprintf("checked %d blocks, %d state roots, %d payments, %d sends, %d events, %d answers, %d proofs, %d balances and %d tips, under %d faults\n"+
+	return fmt.Sprintf("checked %d blocks, %d state roots, %d payments, %d sends, %d events, %d answers, %d proofs, %d absences, %d balances and %d tips, under %d faults\n"+
 		"%d dropped, %d revocations, %d refusals excused as overload; slowest verdict %d ms, longest halt %d ms",
-		f.Blocks, f.StateRoots, f.Payments, f.Sends, f.Events, f.Answers, f.Proofs, f.Balances, f.Tips, f.Faults,
+		f.Blocks, f.StateRoots, f.Payments, f.Sends, f.Events, f.Answers, f.Proofs, f.Absences, f.Balances, f.Tips, f.Faults,
 		f.Dropped, f.Revocations, f.Excused, f.SlowestVerdictMS, f.LongestHaltMS)
 }
 

@@ -10,7 +10,7 @@
 //     a [Subscribed] for every subscription opened or resumed, before any of its events, and an [Unsubscribed] after them;
 //     an [Event] for every event, heartbeats included, in each subscriber's own order;
 //     an [Answer] for every kestrel_payment, and a [Balance] for every kestrel_balance, that got a result;
-//     a [Tip] for any kestrel_status, and likewise a [Proven], a [Governance] and an [Evidence];
+//     a [Tip] for any kestrel_status, and likewise a [Proven], an [Absence], a [Governance] and an [Evidence];
 //     a [Fault] for every fault, once it is undone or the run is over.
 //  3. When sending is over, it waits until every acceptance has its verdict.
 //     Either a subscriber was shown the purchase's receipt and then a final

@@ -38,6 +38,7 @@ func samples() []Record {
 		&Tip{Exchange: utc, Result: api.Status{Final: position}},
 		&Unsubscribed{Subscriber: 4, At: at.UTC()},
 		&Proven{Exchange: utc, Result: api.Payment{ID: chain.ID{1}, State: api.StatePending}},
+		&Absence{Exchange: utc, ID: chain.ID{1}, Result: api.Absence{Proof: chain.AbsenceProof{AbsencePath: chain.AbsencePath{Page: chain.Bytes{1}, Path: []chain.Hash{{1}}}, Anchor: chain.Anchor{Headers: []chain.Header{header}}}}},
 		&Governance{Exchange: utc, Result: api.Governance{AsOf: api.AsOf{Position: position}}},
 		&Evidence{Exchange: utc, Result: api.EvidenceList{Evidence: []api.Evidence{{Kind: "vote", First: chain.Bytes{1}, Second: chain.Bytes{2}}}}},
 		&Fault{Do: "kill", Nodes: []string{"v1"}, From: at.UTC()},

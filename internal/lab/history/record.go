@@ -32,6 +32,7 @@ const (
 	KindProven
 	KindGovernance
 	KindEvidence
+	KindAbsence
 )
 
 var kinds = []struct {
@@ -55,6 +56,7 @@ var kinds = []struct {
 	KindProven:       {"proven", func() Record { return new(Proven) }},
 	KindGovernance:   {"governance", func() Record { return new(Governance) }},
 	KindEvidence:     {"evidence", func() Record { return new(Evidence) }},
+	KindAbsence:      {"absence", func() Record { return new(Absence) }},
 }
 
 // A Run describes the network, and the host whose clock gave the history's times.
@@ -112,6 +114,13 @@ type Balance struct {
 type Proven struct {
 	Exchange
 	Result api.Payment `json:"result"`
+}
+
+// An Absence is one kestrel_absence about a purchase, that gave a proof.
+type Absence struct {
+	Exchange
+	ID     chain.ID    `json:"id"`
+	Result api.Absence `json:"result"`
 }
 
 // A Governance is one kestrel_governance.
@@ -284,6 +293,9 @@ func (*Unsubscribed) Kind() Kind { return KindUnsubscribed }
 
 // Kind implements Record.
 func (*Proven) Kind() Kind { return KindProven }
+
+// Kind implements Record.
+func (*Absence) Kind() Kind { return KindAbsence }
 
 // Kind implements Record.
 func (*Governance) Kind() Kind { return KindGovernance }

@@ -110,6 +110,13 @@ func (l *Load) askRarely(ctx context.Context, n *node, id chain.ID) {
 	if exchange, err := n.call(ctx, api.MethodPayment, api.PaymentParams{ID: id, Proof: true}, &payment); err == nil {
 		l.history.Write(&history.Proven{Exchange: exchange, Result: payment})
 	}
+	unsent := id // Nobody sent its neighbour, which lies on the same page.
+	unsent[11] ^= 1
+	var absence api.Absence
+	about := []chain.ID{id, unsent}[rand.IntN(2)]
+	if exchange, err := n.call(ctx, api.MethodAbsence, api.AbsenceParams{ID: about}, &absence); err == nil {
+		l.history.Write(&history.Absence{Exchange: exchange, ID: about, Result: absence})
+	}
 	var governance api.Governance
 	if exchange, err := n.call(ctx, api.MethodGovernance, nil, &governance); err == nil {
 		l.history.Write(&history.Governance{Exchange: exchange, Result: governance})
