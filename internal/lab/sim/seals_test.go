@@ -110,7 +110,7 @@ const sealerFile = "internal/protocol/seal/sealer.go"
 var sealPlants = []plant{
 	{"a seal by a majority", "too few have", []edit{{"chain/seal.go", "c.members*2/3 + 1", "c.members/2 + 1"}}},
 	{"a signature before its sync", "before its disk allows", []edit{{sealerFile, "s.wanted = append(s.wanted, a)", "s.durable = append(s.durable, a)"}}},
-	{"an export that ignores pledges", "which is sealed", []edit{{"internal/protocol/successor/seals.go", "h.Seq > s.Base().Seq || !s.holds(h.Seq, h.Hash)", "h.Seq == 0"}}},
+	{"an export that ignores pledges", "which is sealed", []edit{{"internal/protocol/successor/seals.go", "return checkPledges(s.find, []Report{s.report()}, reports)", "return nil"}}},
 }
 
 func TestPlantedBugsInSealsAreFound(t *testing.T) {
