@@ -231,7 +231,7 @@ func (f *freshness) update(change func()) {
 	defer f.mu.Unlock()
 	change()
 	f.ahead = slices.DeleteFunc(f.ahead, func(s sighting) bool {
-		reached := s.head <= f.progress.Head.Seq && s.locked <= f.progress.Locked
+		reached := s.head <= f.progress.RunningSeq(f.progress.Head.Seq) && s.locked <= f.progress.RunningSeq(f.progress.Locked)
 		if reached && s.at.After(f.reached) {
 			f.reached = s.at
 		}

@@ -105,7 +105,7 @@ func (f *follower) adopt(ctx context.Context, writer *database.Writer, parent *c
 	beginsLater := p.Began > origin.Time+1 || p.Time == 0 && (f.config.SkipPast || len(f.config.Nodes.ParentURLs) == 0)
 	if kept.Seq > origin.Seq || !beginsLater {
 		rest := f.subscription(&p)
-		rest.Cursor, rest.FromSeq = "", kept.Seq-origin.Seq+1
+		rest.Cursor, rest.FromSeq = "", p.OwnSeq(kept.Seq)+1
 		if err := catchUp(ctx, writer, parent, rest); err != nil {
 			return err
 		}

@@ -37,6 +37,8 @@ type audience struct {
 	rereading map[string]backlog
 	// met are the new backlogs, until the Writer has noted which holds expired during them.
 	met []newBacklog
+	// numbering is the Writer's.
+	numbering *Numbering
 }
 
 type formerEndpoint struct {
@@ -71,8 +73,8 @@ func (a *audience) isCurrent(version uint64, groups *access.GroupSet) bool {
 func (a *audience) next(ctx context.Context, tx transaction, groups *access.GroupSet, edits map[string][]edit, version uint64, p *Progress) (next audience, err error) {
 	head := p.Head.Seq
 	next = audience{of: map[chain.Address][]*Endpoint{}, db: a.db, scope: a.scope, version: version, groups: groups, behind: map[string]bool{}, rereading: map[string]backlog{}}
-	next.former, next.edits = map[chain.Address][]formerEndpoint{}, edits
-	if next.met, err = meetEndpoints(ctx, tx, head, p.Lineage); err != nil {
+	next.former, next.edits, next.numbering = map[chain.Address][]formerEndpoint{}, edits, &p.Numbering
+	if next.met, err = meetEndpoints(ctx, tx, head, &p.Numbering); err != nil {
 		return next, err
 	}
 	all, err := loadBacklogs(ctx, tx, "owed_to IS NOT NULL ORDER BY id")
@@ -132,7 +134,7 @@ func (a *audience) admitFormer(e *Endpoint) {
 func (a *audience) at(account chain.Address, r *api.Receipt) []*Endpoint {
 	endpoints := a.of[account]
 	for i := range a.former[account] {
-		if e := &a.former[account][i]; e.joined.precedes(r) && !e.left.precedes(r) {
+		if e := &a.former[account][i]; e.joined.precedes(a.numbering, r) && !e.left.precedes(a.numbering, r) {
 			endpoints = append(slices.DeleteFunc(slices.Clone(endpoints), func(other *Endpoint) bool { return other.ID == e.ID }), &e.Endpoint)
 		}
 	}

@@ -29,7 +29,7 @@ func (db *DB) NoticeEndpoints(ctx context.Context) error {
 
 // meetEndpoints gives each endpoint a backlog, which begins where Moment.precedes says and ends with a seq.
 // It returns the new backlogs.
-func meetEndpoints(ctx context.Context, tx transaction, head uint64, lineage Lineage) ([]newBacklog, error) {
+func meetEndpoints(ctx context.Context, tx transaction, head uint64, n *Numbering) ([]newBacklog, error) {
 	for _, match := range []string{
 		"DELETE FROM missed WHERE endpoint IN (SELECT endpoint FROM backlogs WHERE endpoint NOT IN (SELECT id FROM endpoints))",
 		"DELETE FROM backlogs WHERE endpoint NOT IN (SELECT id FROM endpoints)",
@@ -40,13 +40,14 @@ func meetEndpoints(ctx context.Context, tx transaction, head uint64, lineage Lin
 			return nil, err
 		}
 	}
-	if err := recoverTimes(ctx, tx, lineage); err != nil {
+	if err := recoverTimes(ctx, tx, n); err != nil {
 		return nil, err
 	}
+	after := n.stretchedSQL("after_seq")
 	return collect(ctx, tx, func(b *newBacklog) []any { return []any{&b.endpoint, &b.since} }, `UPDATE backlogs SET owed_to = $1, owed_from = $2 * (
 			SELECT COALESCE(
-				(SELECT seq FROM (SELECT seq FROM partials WHERE time_ms > after_ms ORDER BY time_ms, seq LIMIT 1) later WHERE seq <= after_seq),
-				after_seq + 1)
+				(SELECT seq FROM (SELECT seq FROM partials WHERE time_ms > after_ms ORDER BY time_ms, seq LIMIT 1) later WHERE seq <= `+after+`),
+				`+after+` + 1)
 			FROM endpoints WHERE id = endpoint)
 		WHERE owed_to IS NULL
 		RETURNING endpoint, COALESCE((SELECT time_ms FROM partials WHERE seq < owed_from / $2 ORDER BY seq DESC LIMIT 1), 0)`,

@@ -33,7 +33,7 @@ func (v *View) Blocks(ctx context.Context, newest int64, level chain.Level, limi
 	partials, err := collect(ctx, v.tx, func(p *partial) []any {
 		return []any{&p.seq, &p.Number, &p.Parts, &p.Time, &p.Proposer, bytesInto(p.Hash[:]), &p.Payments}
 	}, `SELECT seq, block, part, time_ms, proposer, hash, payments FROM partials WHERE block <= $1 AND block > $4 AND seq + 0 <= $2 AND `+listed+`
-		ORDER BY block DESC, seq DESC LIMIT $3`, min(newest, int64(v.Head.Block))+int64(origin), v.Reached(level), limit*chain.PartialsPerBlock, max(origin, dropped))
+		ORDER BY block DESC, seq DESC LIMIT $3`, min(newest, int64(v.Head.Block))+int64(origin), v.Reached(level), limit*chain.PartialsPerBlock*int(v.widest()), max(origin, dropped))
 	blocks := []Block{}
 	for _, p := range partials {
 		p.Number -= origin
@@ -75,6 +75,6 @@ func (v *View) Block(ctx context.Context, number int64, level chain.Level) (Bloc
 // Holds reports whether a partial block is on the index's chain.
 func (v *View) Holds(ctx context.Context, partial chain.Position) (bool, error) {
 	var count int
-	err := v.tx.QueryRowContext(ctx, "SELECT COUNT(*) FROM partials WHERE seq = $1 AND hash = $2", v.Origin().Seq+partial.Seq, partial.Hash[:]).Scan(&count)
+	err := v.tx.QueryRowContext(ctx, "SELECT COUNT(*) FROM partials WHERE seq = $1 AND hash = $2", v.StoredSeq(partial.Seq), partial.Hash[:]).Scan(&count)
 	return count > 0 || partial.Seq == 0 && v.Head.Seq == v.Origin().Seq, err
 }

@@ -21,7 +21,7 @@ type Endpoint struct {
 	joined Moment
 }
 
-// A Moment is the chain's latest locked seq, and its time. A forced restart can use that seq again, but only at a later time.
+// A Moment is the chain's latest locked seq, as a running one, and its time. A forced restart can use that seq again, but only at a later time.
 type Moment struct {
 	Locked uint64
 	Time   api.Timestamp
@@ -30,7 +30,9 @@ type Moment struct {
 // MomentAt returns one that goes by its time alone.
 func MomentAt(time api.Timestamp) Moment { return Moment{math.MaxInt64, time} }
 
-func (m Moment) precedes(r *api.Receipt) bool { return r.Seq > m.Locked || r.Time > m.Time }
+func (m Moment) precedes(n *Numbering, r *api.Receipt) bool {
+	return n.RunningSeq(r.Seq) > m.Locked || r.Time > m.Time
+}
 
 // NewEndpointID returns a random id that also holds the moment's time, since backups fix the table's columns.
 func NewEndpointID(added Moment) string {
@@ -39,12 +41,12 @@ func NewEndpointID(added Moment) string {
 
 // recoverTimes gives a time to the endpoints that have come from a backup. If the id has none, the seq may be from an ancestor's lost tail,
 // and in use again. That endpoint is then owed all that has followed the base.
-func recoverTimes(ctx context.Context, tx transaction, lineage Lineage) error {
+func recoverTimes(ctx context.Context, tx transaction, n *Numbering) error {
 	restored, err := loadEndpoints(ctx, tx, "WHERE owed_to IS NULL AND after_ms IS NULL")
 	for i := 0; i < len(restored) && err == nil; i++ {
 		var time int64
-		for _, ancestor := range lineage {
-			if ancestor.Seq < restored[i].Added.Locked {
+		for _, ancestor := range n.Lineage {
+			if n.RunningSeq(ancestor.Seq) < restored[i].Added.Locked {
 				time = int64(ancestor.Time)
 			}
 		}

@@ -173,11 +173,11 @@ func (w *Writer) takeDueHolds(ctx context.Context, tx transaction) (watched []in
 }
 
 func (o *outbox) announceExpiry(hold api.IndexedPayment, to listeners, final uint64, count *uint64) {
-	o.lineage.Localize(&hold)
+	o.numbering.Localize(&hold)
 	expiry := api.Receipt{Seq: final, Time: api.TimeOf(hold.Hold.Until.LastSlot() + 1)}
 	for _, account := range slices.Compact([]chain.Address{hold.Payee, hold.Payer}) {
 		for _, e := range to(account, expiry.Time.Time()) {
-			if hold.Level = max(chain.Final, e.Level); e.Added.precedes(&expiry) && e.joined.Time <= expiry.Time {
+			if hold.Level = max(chain.Final, e.Level); e.Added.precedes(o.numbering, &expiry) && e.joined.Time <= expiry.Time {
 				o.add(e.recipient(account), final, api.Webhook{Type: api.WebhookHoldExpired, Timestamp: expiry.Time.Time(), Payment: &hold}, priorityOf(0), count)
 			}
 		}

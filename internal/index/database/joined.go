@@ -28,7 +28,9 @@ type stay struct {
 }
 
 // hasPassed reports whether every payment that is still to come is after a moment.
-func (p *Progress) hasPassed(m Moment) bool { return m.Locked <= p.Locked || m.Time < p.FinalTime }
+func (p *Progress) hasPassed(m Moment) bool {
+	return m.Locked <= p.RunningSeq(p.Locked) || m.Time < p.FinalTime
+}
 
 // replay takes in the edits that have led to a reading of the file. It must come before follow, and can be repeated.
 func (l *memberList) replay(ctx context.Context, db *DB, tx transaction, edits []edit, now Moment, p *Progress) error {
@@ -183,7 +185,7 @@ func (a *audience) followGroup(ctx context.Context, tx transaction, before *audi
 			return nil, err
 		}
 	}
-	now := Moment{p.Locked, p.Time}
+	now := Moment{p.RunningSeq(p.Locked), p.Time}
 	if fault, found := list.joined[anybody]; found || len(list.joined) == 0 { // Those of the first reading have always been members.
 		now = fault
 	}

@@ -22,8 +22,8 @@ type outbox struct {
 	// known is where the outbox tells NoticeEndpoints how many it has.
 	known *atomic.Int64
 	// owing says that some endpoint may have a backlog.
-	owing   bool
-	lineage Lineage
+	owing     bool
+	numbering *Numbering
 
 	// rows wait to be inserted, and topics has that of each.
 	rows     [][]any
@@ -61,7 +61,7 @@ func (o *outbox) announce(about *entry, count *uint64) {
 // tell adds the message about a paid payment, if there is one for an account, and the endpoint was there for it by then.
 func (o *outbox) tell(e *Endpoint, account chain.Address, r *api.Receipt, isRefund bool, count *uint64) {
 	kind, moved := webhookFor(account, r)
-	if kind == "" || !e.Added.precedes(r) || !e.joined.precedes(r) {
+	if kind == "" || !e.Added.precedes(o.numbering, r) || !e.joined.precedes(o.numbering, r) {
 		return
 	}
 	payment := api.IndexedPayment{Receipt: *r, Level: e.Level, IsRefund: isRefund}
@@ -70,7 +70,7 @@ func (o *outbox) tell(e *Endpoint, account chain.Address, r *api.Receipt, isRefu
 	}
 	spellOut(&payment)
 	payment.NoteReceived(account)
-	o.lineage.Localize(&payment)
+	o.numbering.Localize(&payment)
 	o.add(e.recipient(account), r.Seq, api.Webhook{Type: kind, Timestamp: r.Time.Time(), Payment: &payment}, priorityOf(moved), count)
 }
 

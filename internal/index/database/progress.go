@@ -8,10 +8,10 @@ import (
 	"kestrel/chain"
 )
 
-// Progress is the database's one row about itself: how far it has followed which chain. Its seqs count on from those of any [Ancestor].
+// Progress is the database's one row about itself: how far it has followed which chain. Its seqs are the stored ones of its [Numbering].
 type Progress struct {
 	ChainID chain.Hash
-	Lineage
+	Numbering
 	Cursor api.Cursor
 	// Head is the latest partial block that stands, and Time its time.
 	Head          chain.Position
@@ -89,7 +89,7 @@ func loadProgress(ctx context.Context, from querier) (p Progress, err error) {
 		locked_seq, final_seq, final_time_ms, since_ms, payments, revocations, messages, epoch, lineage,
 		dropped_ms, kept_seq, swept, swept_payments, sealed_seq, sealed_time_ms, acts_after_ms FROM progress`).Scan(
 		bytesInto(p.ChainID[:]), &p.scope, &p.version, &p.Cursor, &p.Head.Seq, &p.Head.Block, &p.Head.Part, bytesInto(p.Head.Hash[:]), &p.Time,
-		&p.Locked, &p.Final, &p.FinalTime, &p.Began, &p.Payments, &p.Revocations, &p.messages, &p.Epoch, &p.Lineage,
+		&p.Locked, &p.Final, &p.FinalTime, &p.Began, &p.Payments, &p.Revocations, &p.messages, &p.Epoch, &p.Numbering,
 		&p.Dropped, &p.keptSeq, &p.swept, &p.sweptPayments, &p.Sealed, &p.SealedTime, &p.ActsAfter)
 	p.beginAt(p.Began)
 	return p, err

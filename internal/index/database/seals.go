@@ -25,8 +25,8 @@ func (db *DB) UnsealedUpTo(ctx context.Context, seq uint64) (at chain.Position, 
 	}
 	origin := p.Origin()
 	err = db.reads.QueryRowContext(ctx, "SELECT seq, block, part, hash FROM partials WHERE seq > $1 AND seq <= $2 ORDER BY seq DESC LIMIT 1",
-		max(p.Sealed, origin.Seq), min(origin.Seq+seq, p.Final)).Scan(&at.Seq, &at.Block, &at.Part, bytesInto(at.Hash[:]))
-	at.Seq, at.Block = at.Seq-origin.Seq, at.Block-origin.Block
+		max(p.Sealed, origin.Seq), min(p.StoredSeq(seq), p.Final)).Scan(&at.Seq, &at.Block, &at.Part, bytesInto(at.Hash[:]))
+	at.Seq, at.Block = p.OwnSeq(at.Seq), at.Block-origin.Block
 	return at, err == nil
 }
 

@@ -18,7 +18,7 @@ var ErrUnbalanced = errors.New("the index's payments do not agree with a node's 
 
 // Statements sums up a span for accounts that owned so much after a partial block of the present chain, which the view must hold.
 func (v *View) Statements(ctx context.Context, accounts []chain.Address, owned []chain.Amount, seq uint64, span Span) ([]api.Statement, error) {
-	known := PositionOf(v.Origin().Seq+seq+1, 0)
+	known := PositionOf(v.StoredSeq(seq)+1, 0)
 	between, err := v.turnovers(ctx, accounts, Span{min(known, span.To), max(known, span.To)})
 	if err != nil {
 		return nil, err

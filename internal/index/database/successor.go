@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/go-json-experiment/json"
-
 	"kestrel/api"
 	"kestrel/chain"
 )
@@ -26,15 +24,6 @@ type Ancestor struct {
 // A Lineage is all the ancestors, the oldest first.
 type Lineage []Ancestor
 
-// Scan implements sql.Scanner.
-func (l *Lineage) Scan(value any) error {
-	if text, _ := value.(string); text != "[]" {
-		return json.Unmarshal([]byte(text), l)
-	}
-	*l = nil
-	return nil
-}
-
 // Origin returns where the present chain begins. It is zero if there is no ancestor.
 func (l Lineage) Origin() Ancestor {
 	if len(l) == 0 {
@@ -52,33 +41,12 @@ func (l Lineage) SpanOf(chainID chain.Hash) (span Span, isAncestor bool) {
 	return Span{PositionOf(l[:i].Origin().Seq+1, 0), PositionOf(l[i].Seq+1, 0)}, true
 }
 
-// Localize gives a payment the seq and the block that it has in its own chain, and names that if it is an ancestor.
-func (l Lineage) Localize(p *api.IndexedPayment) {
-	if i := slices.IndexFunc(l, func(a Ancestor) bool { return p.Seq <= a.Seq }); i >= 0 {
-		p.ChainID, l = l[i].ChainID, l[:i]
-	}
-	origin := l.Origin()
-	p.Seq, p.Block = p.Seq-origin.Seq, p.Block-origin.Block
-}
-
-// recount changes events of the present chain to the database's count.
-func (l Lineage) recount(events []api.Event) {
-	origin := l.Origin()
-	for i := 0; i < len(events) && origin.Seq > 0; i++ {
-		at, receipts := &events[i].Position, events[i].Receipts
-		at.Seq, at.Block = at.Seq+origin.Seq, at.Block+origin.Block
-		for j := range receipts {
-			receipts[j].Seq, receipts[j].Block = receipts[j].Seq+origin.Seq, receipts[j].Block+origin.Block
-		}
-	}
-}
-
 // LastKept returns the latest stored partial block of the present chain that a successor keeps, or else the chain's origin.
 // It asks keeps about a few of them, by the chain's own count.
 func (w *Writer) LastKept(ctx context.Context, base uint64, keeps func(context.Context, chain.Position) (bool, error)) (chain.Position, error) {
 	origin := w.progress.Origin()
 	last := chain.Position{Seq: origin.Seq, Block: origin.Block, Hash: w.progress.ChainID}
-	for high, probe := origin.Seq+base, origin.Seq+base; last.Seq < high; probe = (last.Seq + high + 1) / 2 {
+	for high, probe := w.progress.StoredSeq(base), w.progress.StoredSeq(base); last.Seq < high; probe = (last.Seq + high + 1) / 2 {
 		// An index of some accounts has gaps, so this takes the nearest row, and prefers one that is not above the probe.
 		const stored = "SELECT seq, block, part, hash FROM partials WHERE seq = COALESCE(" +
 			"(SELECT MAX(seq) FROM partials WHERE seq > $1 AND seq <= $2), (SELECT MIN(seq) FROM partials WHERE seq > $2 AND seq <= $3))"
@@ -88,7 +56,7 @@ func (w *Writer) LastKept(ctx context.Context, base uint64, keeps func(context.C
 		if err != nil || len(found) == 0 {
 			return last, err
 		}
-		switch kept, err := keeps(ctx, chain.Position{Seq: found[0].Seq - origin.Seq, Hash: found[0].Hash}); {
+		switch kept, err := keeps(ctx, chain.Position{Seq: w.progress.OwnSeq(found[0].Seq), Hash: found[0].Hash}); {
 		case err != nil:
 			return last, err
 		case kept:
@@ -137,7 +105,7 @@ func (w *Writer) Rewind(ctx context.Context, to chain.Position) error {
 func (w *Writer) Adopt(ctx context.Context, successor chain.Hash, base *chain.Header) error {
 	return w.change(ctx, func(tx transaction) error {
 		p := &w.progress
-		ended := Ancestor{ChainID: p.ChainID, Seq: p.Origin().Seq + base.Seq, Block: p.Origin().Block + base.Block, Time: api.TimeOf(base.Slot)}
+		ended := Ancestor{ChainID: p.ChainID, Seq: p.StoredSeq(base.Seq), Block: p.Origin().Block + base.Block, Time: api.TimeOf(base.Slot)}
 		if p.Head.Seq > ended.Seq {
 			return fmt.Errorf("partial block %d is beyond the base", p.Head.Seq)
 		} else if p.Head.Seq < ended.Seq {
@@ -146,7 +114,7 @@ func (w *Writer) Adopt(ctx context.Context, successor chain.Hash, base *chain.He
 		err := execAll(ctx, tx,
 			[]any{"DELETE FROM lost WHERE EXISTS (SELECT 1 FROM payments p WHERE substr(p.id, 1, 12) = substr(lost.id, 1, 12) AND p.id = lost.id AND outcome = 'paid')"},
 			[]any{"UPDATE requests SET due_ms = 0"},
-			[]any{"UPDATE endpoints SET after_seq = $1 WHERE after_seq > $1 AND id NOT IN (SELECT endpoint FROM backlogs WHERE after_ms IS NOT NULL)", ended.Seq},
+			[]any{"UPDATE endpoints SET after_seq = $1 WHERE after_seq > $1 AND id NOT IN (SELECT endpoint FROM backlogs WHERE after_ms IS NOT NULL)", p.RunningSeq(ended.Seq)},
 			[]any{"UPDATE progress SET chain_id = $1, endpoints_version = endpoints_version + 1", successor[:]})
 		if err != nil {
 			return err
@@ -154,8 +122,7 @@ func (w *Writer) Adopt(ctx context.Context, successor chain.Hash, base *chain.He
 		p.ChainID, p.Lineage, p.Cursor, p.Epoch = successor, append(slices.Clone(p.Lineage), ended), "", 0
 		p.Head, p.Locked, p.Final, p.FinalTime = chain.Position{Seq: ended.Seq, Block: ended.Block, Hash: successor}, ended.Seq, ended.Seq, ended.Time
 		p.Sealed, p.SealedTime = p.Final, p.FinalTime // The successor's genesis fixes all of that.
-		lineage, _ := json.Marshal(p.Lineage)         // It has only numbers and hashes.
-		if _, err := tx.ExecContext(ctx, "UPDATE progress SET lineage = $1", string(lineage)); err != nil {
+		if err := p.saveNumbering(ctx, tx); err != nil {
 			return err
 		}
 		return w.outbox.announceLost(ctx, tx, ended, &p.messages)

@@ -85,18 +85,14 @@ func (w *Writer) Progress() Progress { return w.progress }
 // Apply writes events of the types partial, locked, final and revoked, all or none. Partial events must have their headers. It may change the events.
 // It returns the endpoints that got webhook messages, each with the latest seq that its messages wait for.
 func (w *Writer) Apply(ctx context.Context, events []api.Event) (notified map[string]uint64, err error) {
-	w.progress.recount(events)
 	err = w.change(ctx, func(tx transaction) error {
 		finalBefore := w.progress.Final
-		for i := range events {
-			if i == 0 || events[i-1].Type == api.EventRevoked {
-				if err := w.loadOriginals(ctx, tx, events[i:]); err != nil {
-					return err
-				}
-			}
-			if err := w.apply(ctx, tx, &events[i]); err != nil {
+		for rest := events; len(rest) > 0; {
+			count := cmp.Or(1+slices.IndexFunc(rest, func(e api.Event) bool { return e.Type == api.EventRevoked }), len(rest))
+			if err := w.applyRun(ctx, tx, rest[:count]); err != nil {
 				return err
 			}
+			rest = rest[count:]
 		}
 		if err := w.flush(ctx, tx); err != nil {
 			return err
@@ -104,6 +100,18 @@ func (w *Writer) Apply(ctx context.Context, events []api.Event) (notified map[st
 		return w.settle(ctx, tx, finalBefore)
 	})
 	return w.outbox.notified, err
+}
+
+// applyRun writes events of which only the last may be a revocation.
+func (w *Writer) applyRun(ctx context.Context, tx transaction, events []api.Event) error {
+	events, err := w.renumber(ctx, tx, events)
+	if err == nil {
+		err = w.loadOriginals(ctx, tx, events)
+	}
+	for i := 0; i < len(events) && err == nil; i++ {
+		err = w.apply(ctx, tx, &events[i])
+	}
+	return err
 }
 
 // change runs one of the Writer's transactions.
@@ -147,7 +155,7 @@ func (w *Writer) begin(ctx context.Context, tx transaction) error {
 			return err
 		}
 	}
-	w.outbox.lineage = w.progress.Lineage
+	w.outbox.numbering = &w.progress.Numbering
 	if err := w.outbox.refresh(ctx, tx, endpointsVersion, p); err != nil {
 		return err
 	}
@@ -325,8 +333,8 @@ func (w *Writer) settle(ctx context.Context, tx transaction, finalBefore uint64)
 	if err := w.announceExpiries(ctx, tx); err != nil || w.scope.All() {
 		return err
 	}
-	_, err = tx.ExecContext(ctx, "DELETE FROM partials WHERE seq > $1 AND seq <= $2 AND "+inEmptyBlock,
-		int64(finalBefore)-recentPartials, int64(p.Final)-recentPartials)
+	older := func(seq uint64) uint64 { return p.Stretched(max(p.RunningSeq(seq), recentPartials) - recentPartials) }
+	_, err = tx.ExecContext(ctx, "DELETE FROM partials WHERE seq > $1 AND seq <= $2 AND "+inEmptyBlock, older(finalBefore), older(p.Final))
 	return err
 }
 

@@ -84,7 +84,7 @@ func (q *queries) run(p *params, prepare func(context.Context) error, run query)
 		health.Problem = grantOf(ctx).problem(health)
 		s := newSnapshot(v, health, level)
 		s.othersPayment, s.scope = q.othersPayment(), q.Scope
-		if reached := v.Reached(s.level) - v.Origin().Seq; reached < notBefore {
+		if reached := v.OwnSeq(v.Reached(s.level)); reached < notBefore {
 			return failure(api.IndexBehind, "the index has %v partial blocks only up to seq %d", s.level, reached)
 		}
 		if answer, err = run(ctx, s); errors.Is(err, database.ErrNotFound) {
@@ -117,7 +117,7 @@ func healthOf(v *database.View, before, after Health) Health {
 // await waits a little for the index to reach a seq of its present chain.
 func (q *queries) await(ctx context.Context, level chain.Level, seq uint64) Health {
 	return q.awaitHealth(ctx, func(h Health) bool {
-		return h.Progress.Reached(shownLevel(h.At(level), level))-h.Progress.Origin().Seq >= seq
+		return h.Progress.OwnSeq(h.Progress.Reached(shownLevel(h.At(level), level))) >= seq
 	}).At(level)
 }
 
@@ -144,10 +144,10 @@ func newSnapshot(v *database.View, health Health, asked chain.Level) *snapshot {
 		v.OnlySealed()
 	}
 	level, origin, head := shownLevel(health, asked), v.Origin(), v.Head
-	head.Seq, head.Block = head.Seq-origin.Seq, head.Block-origin.Block
+	head.Seq, head.Block = v.OwnSeq(head.Seq), head.Block-origin.Block
 	return &snapshot{View: v, level: level, visible: v.AtLevel(level), health: health, asOf: api.IndexAsOf{
-		Position: head, Time: v.Time, Locked: v.Locked - origin.Seq, Final: v.Final - origin.Seq, FinalTime: v.FinalTime, Since: v.Since,
-		Sealed: v.Reached(chain.Sealed) - origin.Seq, SealedTime: v.SealedTime, BehindMS: health.BehindMS, Stale: health.Stale,
+		Position: head, Time: v.Time, Locked: v.OwnSeq(v.Locked), Final: v.OwnSeq(v.Final), FinalTime: v.FinalTime, Since: v.Since,
+		Sealed: v.OwnSeq(v.Reached(chain.Sealed)), SealedTime: v.SealedTime, BehindMS: health.BehindMS, Stale: health.Stale,
 	}}
 }
 
