@@ -175,6 +175,8 @@ const (
 	StateDropped State = "dropped"
 	// StateExpired means that the purchase never executed and never will.
 	StateExpired State = "expired"
+	// StateCancelled means that a request's payee has cancelled it, and that this is locked. The id is the cancellation's.
+	StateCancelled State = "cancelled"
 	// StateUnknown means that the node is not current, and will not guess.
 	StateUnknown State = "unknown"
 )

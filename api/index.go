@@ -101,8 +101,10 @@ const (
 
 // RequestStatus says whether a payment request is paid. An index that cannot know answers with an error instead.
 type RequestStatus struct {
-	State    string `json:"state"`
-	Currency string `json:"currency,omitempty"`
+	State string `json:"state"`
+	// Cancelled says that it has expired early, because its payee has cancelled it.
+	Cancelled bool   `json:"cancelled,omitzero"`
+	Currency  string `json:"currency,omitempty"`
 	// Payment is the first that paid the request, and Refunded how much of that has been given back. Only a paid request has them.
 	Payment  *IndexedPayment `json:"payment,omitempty"`
 	Refunded *Sum            `json:"refunded,omitzero"`

@@ -3,7 +3,7 @@ package api
 import "kestrel/chain"
 
 // RequestParams asks any node whether somebody has paid a shop's request. The answer is a [Payment]: that of the first
-// purchase which paid it. While there is none, the state is pending, unknown or expired, and speaks for all payers.
+// purchase which paid it. While there is none, the state is pending, unknown, cancelled or expired, and speaks for all payers.
 type RequestParams struct {
 	Request chain.Request `json:"request"`
 	// Wait holds the answer until a payment reaches this level, the request expires, the node goes stale, or TimeoutMS has passed.
@@ -36,4 +36,6 @@ type RequestEnd struct {
 	Request chain.Request `json:"request"`
 	// Payment is set if the request was paid. If it asked for a hold, that has been placed.
 	Payment *IndexedPayment `json:"payment,omitempty"`
+	// Cancelled says that it has expired early, because its payee has cancelled it.
+	Cancelled bool `json:"cancelled,omitzero"`
 }

@@ -5,6 +5,9 @@ import "slices"
 // TagKey begins the hash that a [KeyTag] is cut from.
 const TagKey Tag = 53
 
+// maxKept counts the root too.
+const maxKept = MaxKeys + 1
+
 // A KeyTag stands for a key together with its grant. So a key whose grant a thief has changed is no longer the one that was meant.
 type KeyTag [16]byte
 

@@ -145,8 +145,8 @@ func (c *KeyChange) check(account Address) error {
 		return errors.New("no key has the zero address")
 	case c.Action.has(hasGrant):
 		return c.Grant.Check()
-	case len(c.Keep) > MaxKeys:
-		return fmt.Errorf("at most %d keys can be kept beside the one that signs", MaxKeys)
+	case len(c.Keep) > maxKept:
+		return fmt.Errorf("an account has at most %d keys to keep", maxKept)
 	case c.Guardian == Guardian{}:
 	case c.Guardian.Account == account || c.Guardian.Account == Address{}:
 		return errors.New("a guardian must be another account")
@@ -181,7 +181,7 @@ func (c KeyChange) Describe() string {
 		if c.Guardian != (Guardian{}) {
 			guardian = fmt.Sprintf("the guardian %v", c.Guardian.Account)
 		}
-		return fmt.Sprintf("kept only the signing key, %d more and %s", len(c.Keep), guardian)
+		return fmt.Sprintf("kept only the key that signed, %d named ones and %s", len(c.Keep), guardian)
 	}
 	return ""
 }

@@ -32,7 +32,7 @@ func (a KeyAction) kind() *Kind {
 		kind.Right = MayGuard
 	}
 	if a == KeepOnlyKeys {
-		kind.MaxDetails, kind.Allowed = len(Address{})+4+1+MaxKeys*len(KeyTag{}), func(r Rules) bool { return r.KeepsOnlyKeys }
+		kind.MaxDetails, kind.Allowed = len(Address{})+4+1+maxKept*len(KeyTag{}), func(r Rules) bool { return r.KeepsOnlyKeys }
 	}
 	return kind
 }

@@ -180,7 +180,7 @@ func (c *Client) RecoverAccount(ctx context.Context, guardian Signer, account, k
 func (c *Client) changeKeys(ctx context.Context, signer Signer, account chain.Address, change chain.KeyChange, level chain.Level) (Receipt, error) {
 	var denial error
 	for before := (*Keys)(nil); ; {
-		if change.Action != chain.RevokeKey {
+		if change.Action != chain.RevokeKey && change.Action != chain.KeepOnlyKeys {
 			keys, err := c.Keys(ReadAs(ctx, signer), account, chain.Provisional)
 			if err == nil && change.NeedsVersion() {
 				keys, err = c.onceLocked(ReadAs(ctx, signer), &keys)

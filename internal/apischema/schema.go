@@ -36,7 +36,7 @@ var texts = map[reflect.Type]object{
 	reflect.TypeFor[api.Retry]():         oneOf("Whether and how to try again.", api.RetryNever, api.RetryLater, api.RetryElsewhere),
 	reflect.TypeFor[api.Scope]():         oneOf("A no that covers every copy of a purchase, for good. Only this makes it safe to pay afresh.", api.ScopePurchase),
 	reflect.TypeFor[api.State](): oneOf("What a node knows of a purchase.", api.StateAccepted, api.StatePending,
-		api.StateProvisional, api.StateLocked, api.StateFinal, api.StateDropped, api.StateExpired, api.StateUnknown),
+		api.StateProvisional, api.StateLocked, api.StateFinal, api.StateDropped, api.StateExpired, api.StateCancelled, api.StateUnknown),
 	reflect.TypeFor[api.EventType](): oneOf("What an event's position means.", api.EventPartial, api.EventLocked,
 		api.EventFinal, api.EventRevoked, api.EventHeartbeat, api.EventReset, api.EventEnded),
 }

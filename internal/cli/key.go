@@ -24,6 +24,7 @@ type keyCommand struct {
 	List      keyListCommand      `cmd:"" help:"Show an account's keys, what they may do, and its guardian."`
 	Authorize keyAuthorizeCommand `cmd:"" help:"Let another key sign for your account, within limits."`
 	Revoke    keyRevokeCommand    `cmd:"" help:"Take a key or a mandate off your account."`
+	KeepOnly  keyKeepOnlyCommand  `cmd:"" help:"After a theft: remove every key and guardian but those that you name."`
 	Guardian  keyGuardianCommand  `cmd:"" help:"Name who can stop your account and give it a new key, if you lose yours."`
 	Object    keyObjectCommand    `cmd:"" help:"Cancel a recovery of your account."`
 	Stop      keyStopCommand      `cmd:"" help:"As a guardian: stop an account's payments at once."`

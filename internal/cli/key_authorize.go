@@ -209,7 +209,7 @@ type keyRevokeCommand struct {
 
 func (*keyRevokeCommand) Help() string {
 	return "The account's first key can be revoked too, once it has another owner key. The keys and the guardian that it has added go with it. " +
-		"They stay if it revokes itself, or if a key that it added after them does. Holds that the key has placed stay open."
+		"They stay if it revokes itself, or if a key that it added after them does. Holds that the key has placed stay open. After a theft, use 'kestrel key keep-only'."
 }
 
 func (k *keyRevokeCommand) Run(ctx context.Context, out io.Writer) error {

@@ -10,7 +10,7 @@ import (
 )
 
 // requestKey is the same for all the purchases that pay one request. Only paid rows have one, so whatever strangers send,
-// the first row under a request's key is its payment. With the expiry in front, new keys fall at the end of their index.
+// the first row under a request's key is its payment or its cancellation. With the expiry in front, new keys fall at the end of their index.
 // To make other terms share a key, a stranger would need about 2^64 hashes within the request's minute.
 // A request of any other form has its whole id there.
 func requestKey(r *chain.Request) []byte {
@@ -32,8 +32,31 @@ func (v *View) PaymentsOf(ctx context.Context, request chain.Request, within Spa
 		" AND reference = " + s.arg(request.Reference)
 	if request.IsPlain() {
 		where += " AND amount = " + s.arg(int64(request.Amount))
+	} else if details := cancellationColumn(&request); details != nil { // A cancellation may have any salt.
+		where += " AND details <> " + s.arg(details)
 	}
 	return v.payments(ctx, s, where, "request_key", Selection{Span: within, OldestFirst: true, Limit: limit})
+}
+
+// cancellationColumn returns the details that all of a request's cancellations have, or nil if it can have none.
+func cancellationColumn(request *chain.Request) any {
+	cancellation, _ := request.Cancellation(request.Expiry, chain.Salt{}) // It is zero with an error.
+	return detailsColumn(cancellation.Details)
+}
+
+// CancellationOf returns the first payment that cancelled a request, if that is locked and lies before an end.
+func (v *View) CancellationOf(ctx context.Context, request chain.Request, end Position) (*api.IndexedPayment, error) {
+	s, details := &statement{dialect: v.dialect}, cancellationColumn(&request)
+	if details == nil {
+		return nil, nil
+	}
+	where := "request_key = " + s.arg(requestKey(&request)) + " AND payee = " + s.arg(request.Payee[:]) + " AND reference = " + s.arg(request.Reference) + " AND details = " + s.arg(details)
+	within := v.SpanOfRequest(request, min(end, v.AtLevel(chain.Locked).To))
+	found, err := v.payments(ctx, s, where, "request_key", Selection{Span: within, OldestFirst: true, Limit: 1})
+	if len(found) == 0 {
+		return nil, err
+	}
+	return &found[0], err
 }
 
 // SpanOfRequest returns where the payment of a request can be, if that is of an ancestor, and otherwise the present chain's positions before an end.

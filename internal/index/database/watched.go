@@ -68,7 +68,7 @@ func addWatched(ctx context.Context, tx transaction, request chain.Request) erro
 	return err
 }
 
-// announceRequests deals with the watched requests that are new, past their expiry, or paid in the blocks that have just become final.
+// announceRequests deals with the watched requests that are new, past their expiry, or paid or cancelled in the blocks that have just become final.
 func (w *Writer) announceRequests(ctx context.Context, tx transaction, finalBefore uint64) error {
 	var watching bool
 	if err := tx.QueryRowContext(ctx, "SELECT EXISTS (SELECT 1 FROM requests)").Scan(&watching); err != nil || !watching {
@@ -117,6 +117,10 @@ func (w *Writer) announceEnd(ctx context.Context, tx transaction, request chain.
 	if err == nil {
 		err = view.AddHoldStatus(ctx, paid, final)
 	}
+	var cancellation *api.IndexedPayment
+	if err == nil && len(paid) == 0 {
+		cancellation, err = view.CancellationOf(ctx, request, final)
+	}
 	end := &api.RequestEnd{ID: request.ID(), URI: request.String(), Request: request}
 	message, moved := api.Webhook{Type: api.WebhookRequestExpired, Timestamp: request.Expiry.Time().UTC(), Request: end}, chain.Amount(0)
 	switch {
@@ -125,6 +129,8 @@ func (w *Writer) announceEnd(ctx context.Context, tx transaction, request chain.
 	case len(paid) > 0:
 		view.Localize(&paid[0])
 		end.Payment, message.Type, message.Timestamp, moved = &paid[0], api.WebhookRequestPaid, paid[0].Time.Time(), paid[0].Amount
+	case cancellation != nil:
+		end.Cancelled, message.Timestamp = true, cancellation.Time.Time()
 	case !view.IsOver(request):
 		return api.TimeOf(request.Expiry.LastSlot()), nil
 	case !view.KnowsRequest(request):

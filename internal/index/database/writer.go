@@ -252,6 +252,8 @@ func (e *entry) paymentRow() []any {
 	}
 	if paid, _, isAttempt := r.Request(); isAttempt && r.Outcome == chain.Paid {
 		request = requestKey(&paid)
+	} else if cancelled, cancels := r.Cancels(); cancels && r.Outcome == chain.Paid {
+		request = requestKey(&cancelled)
 	}
 	payer, payee, reference := e.rowHashes()
 	return []any{

@@ -393,7 +393,7 @@ func (q *queries) request(p *params) query {
 		if err != nil {
 			return nil, err
 		} else if len(found) == 0 {
-			return s.unpaid(request)
+			return s.unpaid(ctx, request)
 		}
 		err = s.present(ctx, found)
 		payment, extra := &found[0], found[1:]
@@ -408,8 +408,12 @@ func (q *queries) request(p *params) query {
 }
 
 // unpaid answers for a request whose payment the snapshot lacks. That means no only if the index would have had it.
-func (s *snapshot) unpaid(request chain.Request) (any, error) {
-	switch {
+func (s *snapshot) unpaid(ctx context.Context, request chain.Request) (any, error) {
+	switch cancellation, err := s.CancellationOf(ctx, request, s.visible.To); {
+	case err != nil:
+		return nil, err
+	case cancellation != nil:
+		return api.RequestStatus{State: api.RequestExpired, Cancelled: true, AsOf: s.asOf}, nil
 	case s.asOf.Stale || s.Head.Seq == 0:
 		return nil, failure(api.IndexBehind, "the index is not current, so it cannot tell whether the request was paid. %s", s.health.Problem)
 	case !s.KnowsRequest(request):

@@ -24,6 +24,8 @@ type Search struct {
 	// through is the hash of a locked partial block, and found has the attempts up to it. It is zero before the first look.
 	through chain.Hash
 	found   attempts
+	// cancelled says that the last look saw a cancellation, at any level.
+	cancelled bool
 	// changed is closed once the replica has changed since the last look.
 	changed <-chan struct{}
 }
@@ -43,6 +45,8 @@ type Result struct {
 	Paid chain.ID
 	// Declined are the latest purchases that were declined, in the chain's order.
 	Declined []chain.ID
+	// Cancelled is the locked cancellation, or zero.
+	Cancelled chain.ID
 	// Expired says that nobody has paid it, and that a final block is past its expiry.
 	Expired bool
 	AsOf    chain.Position
@@ -83,7 +87,9 @@ func (s *Search) Look(ctx context.Context) (Result, error) {
 		default:
 			s.through = tips.Locked.Hash
 			s.found = slices.DeleteFunc(found, func(a attempt) bool { return a.seq > tips.Locked.Seq })
-			result.Expired = !paid && s.isOver(&tips)
+			if !paid {
+				result.Expired, result.Cancelled = s.isOver(&tips), s.cancellation()
+			}
 			return result, nil
 		}
 	}
@@ -101,6 +107,16 @@ func (s *Search) LookUntil(ctx context.Context, base *chain.Header) (Result, err
 		return Result{}, err
 	}
 	return result, nil
+}
+
+// cancellation reads the ledger, which knows of one until the request expires.
+func (s *Search) cancellation() (locked chain.ID) {
+	key := s.request.CancelKey()
+	if _, s.cancelled, _ = s.index.records.Record(key, chain.Provisional); s.cancelled {
+		record, _, _ := s.index.records.Record(key, chain.Locked)
+		copy(locked[:], record.Value)
+	}
+	return locked
 }
 
 func (s *Search) isOver(tips *replica.Tips) bool {
@@ -184,7 +200,7 @@ func (s *Search) collect(t *table, found attempts) (attempts, error) {
 		if err != nil {
 			return found, err
 		}
-		if s.request.AttemptedBy(&receipt.Receipt) {
+		if s.request.AttemptedBy(&receipt.Receipt) && receipt.Reason != chain.Overtaken { // Its wallet tries again at once.
 			found = append(found, attempt{receipt.ID, receipt.Seq, paid})
 		}
 	}
@@ -194,7 +210,7 @@ func (s *Search) collect(t *table, found attempts) (attempts, error) {
 // skim moves the search over the latest tables, which begin at the head. It
 // reports false, and stays where it is, if a Look might have something to tell.
 func (s *Search) skim(latest []*table, tips *replica.Tips) bool {
-	if s.isOver(tips) || slices.ContainsFunc(s.found, func(a attempt) bool { return a.paid }) {
+	if s.isOver(tips) || s.cancelled || slices.ContainsFunc(s.found, func(a attempt) bool { return a.paid }) {
 		return false
 	}
 	next := &tips.Shown.Hash

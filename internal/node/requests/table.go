@@ -61,13 +61,17 @@ func newTable(seed maphash.Seed, frame *chain.Frame) *table {
 	return t
 }
 
-// keysOf returns the keys of the receipts that are paid or declined attempts. Tills wait for that, so all processors help.
+// keysOf returns the keys of the receipts that are paid or declined attempts, or cancellations. Tills wait for that, so all processors help.
 func keysOf(seed maphash.Seed, receipts []chain.Receipt) (keys []key, isAttempt []bool) {
 	const shareLength = 1024
 	keys, isAttempt = make([]key, len(receipts)), make([]bool, len(receipts))
 	parallel.For((len(receipts)+shareLength-1)/shareLength, func(share int) {
 		for i := share * shareLength; i < min((share+1)*shareLength, len(receipts)); i++ {
-			if request, _, ok := receipts[i].Request(); ok && receipts[i].Outcome.Settles() {
+			request, _, ok := receipts[i].Request()
+			if !ok {
+				request, ok = receipts[i].Cancels()
+			}
+			if ok && receipts[i].Outcome.Settles() {
 				keys[i], isAttempt[i] = keyOf(seed, &request), true
 			}
 		}

@@ -100,6 +100,8 @@ func (r *requestCall) judge(result *requests.Result, urgent bool) (_ api.Payment
 		return answer, false, api.Errorf(api.CodeBehind, "this node waits for a restart of the chain to begin").After(retryHint)
 	case result.Expired:
 		answer.State, answer.Scope = api.StateExpired, api.ScopePurchase
+	case result.Cancelled != chain.ID{}:
+		answer.State, answer.ID = api.StateCancelled, result.Cancelled
 	case answer.AsOf.Stale:
 		answer.State = api.StateUnknown
 	}
