@@ -62,9 +62,9 @@ func (r Request) FenceKey(payer Address) RecordKey {
 // HoldFenceKey names the record of the fence for a hold's captures and releases.
 func HoldFenceKey(hold ID, payee Address) RecordKey { return fenceKey(&payee, Hash(hold)) }
 
-// FenceIn reads a fence's record. The zero record gives [NoFence].
+// FenceIn reads a fence's record. Anything else gives [NoFence], so no node can turn an attempt into a withdrawal.
 func FenceIn(record Record) Fence {
-	if len(record.Value) != 4 {
+	if len(record.Value) != 4 || Fence(be.Uint32(record.Value)) <= Withdrawal {
 		return NoFence
 	}
 	return Fence(be.Uint32(record.Value))

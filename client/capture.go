@@ -63,10 +63,10 @@ var (
 // the index is nil or does not have the hold, the error is a [*HoldClosedError] that leaves open what closed the hold.
 // At the level sealed, that error waits for a seal too.
 //
-// What it signs rests on the proven receipts of the hold and its steps, or on its proven record. Where neither is to be had, that takes the word of two nodes.
-// A client's only node must be seconded by the index, wherever a false record could change what is paid.
+// No node can mislead it into a wrong capture: what it signs rests on proofs, or names what the ledger must check.
+// A decline rules out the attempts that earlier calls left undecided: see [chain.Fence]. Before version 5 of the protocol it is undecided instead.
 //
-// Any other error is one of the two above, [ErrNotSealed], or one of [Client.Pay]'s. It is never [ErrExpired], and a decline is Unsettled, since another call's attempt may be on its way.
+// Any other error is one of the two above, [ErrNotSealed], or one of [Client.Pay]'s. It is never [ErrExpired].
 func (c *Client) Capture(ctx context.Context, key Signer, index *Index, capture Capture, level chain.Level) (Receipt, error) {
 	if err := capture.check(); err != nil {
 		return Receipt{}, fmt.Errorf("%w: %w", ErrCaptureRefused, err)
@@ -88,9 +88,15 @@ type capturer struct {
 	level chain.Level
 	// leastSteps is how many steps a node must show, to be past every record that led to a decline.
 	leastSteps int
-	// no is an attempt's decline or denial. It is the answer only if the hold then shows that no other call has made the capture.
-	no       error
-	expiries int
+	// fence is what the next attempt names. It is read with the hold.
+	fence chain.Fence
+	// no is an attempt's denial, or a decline that did not fence. It is the answer only if the hold then shows that no other call has made the capture.
+	no error
+	// closed says that a decline has proven the hold closed, and unproven that its record is only a node's word.
+	closed, unproven bool
+	// doubts counts the times that the ledger has contradicted a node.
+	doubts int
+	patience
 }
 
 func (c *capturer) releases() bool { return !c.All && c.Amount == 0 }
@@ -125,24 +131,16 @@ func (c *capturer) sealVerdict(ctx context.Context, verdict error) error {
 }
 
 func (c *capturer) attempt(ctx context.Context) (Receipt, error) {
-	hold, err := c.client.Hold(ctx, c.Hold, chain.Provisional)
+	hold, err := c.readHoldAndFence(ctx)
 	if errors.Is(err, ErrHoldClosed) {
 		hold, err = c.awaitHold(ctx)
 	}
-	if errors.Is(err, ErrHoldClosed) {
-		receipt, verdict := c.recall(ctx)
-		if !leavesClosureInDoubt(verdict) {
-			return receipt, verdict
-		}
-		if hold, err = c.confirmedHold(ctx); errors.Is(err, ErrHoldClosed) {
-			return Receipt{}, verdict
-		}
-	} else if err == nil {
+	if err == nil {
 		hold, err = c.verify(ctx, &hold)
 	}
 	switch {
 	case errors.Is(err, ErrHoldClosed):
-		return c.recall(ctx)
+		return c.afterClosure(ctx)
 	case err != nil:
 		return Receipt{}, err
 	case hold.Payee != c.key.Account():
@@ -154,15 +152,20 @@ func (c *capturer) attempt(ctx context.Context) (Receipt, error) {
 	return c.pay(ctx, &hold)
 }
 
-// errIndexFailed is wrapped by the verdict on a closed hold, if its index gave no answer.
-var errIndexFailed = errors.New("the index could not tell")
-
-// leavesClosureInDoubt reports whether a verdict of recall lacks the index's word that the hold is closed.
-func leavesClosureInDoubt(verdict error) bool {
-	if closed, ok := errors.AsType[*HoldClosedError](verdict); ok {
-		return closed.Status == nil || closed.Status.State == api.HoldOpen
+func (c *capturer) readHoldAndFence(ctx context.Context) (chain.Hold, error) {
+	keys := []chain.RecordKey{chain.HoldKey(c.Hold)}
+	if c.fence = c.client.firstFence(); c.fence != 0 {
+		keys = append(keys, chain.HoldFenceKey(c.Hold, c.key.Account()))
+		c.client.time.beginProof()
 	}
-	return errors.Is(verdict, errIndexFailed)
+	found, err := c.client.Records(ctx, chain.Provisional, keys...)
+	if err != nil {
+		return chain.Hold{}, err
+	} else if c.fence != 0 {
+		record, _ := found.Find(keys[1])
+		c.fence = chain.FenceIn(record)
+	}
+	return holdIn(&found, c.Hold)
 }
 
 // verify returns the hold to build on, given what one node has said of it.
@@ -239,24 +242,29 @@ func (c *capturer) matchesReceipts(ctx context.Context, hold *chain.Hold, patien
 	return proofs.Wait() == nil
 }
 
+// confirmedHold returns the final hold. That it is closed is only a node's word.
 func (c *capturer) confirmedHold(ctx context.Context) (chain.Hold, error) {
-	found, err := c.client.confirmedRecord(ctx, chain.HoldKey(c.Hold))
-	if err != nil {
+	c.client.known.saw(chain.Final, c.client.known.saw(chain.Locked, 0))
+	found, err := c.client.ProvenRecord(ctx, chain.HoldKey(c.Hold))
+	if c.unproven = IsForbidden(err); c.unproven {
+		found, err = c.client.Records(ctx, chain.Final, chain.HoldKey(c.Hold))
+	}
+	if err != nil && !errors.Is(err, ErrNoRecord) {
 		return chain.Hold{}, fmt.Errorf("checking the hold: %w", err)
 	}
 	hold, err := holdIn(&found, c.Hold)
-	if err == nil && found.Proof == nil && c.client.hasOneNode() && c.couldBeMisledBy(&hold) && !c.indexAgrees(ctx, &hold) {
+	if err == nil && c.unproven && c.couldBeMisledBy(&hold) && !c.indexAgrees(ctx, &hold) {
 		return chain.Hold{}, errHoldInDoubt
 	}
 	return hold, err
 }
 
-var errHoldInDoubt = errors.New("nothing was taken, because only one node vouches for the hold's amount and parts: name a second node, or an index that has the hold")
+var errHoldInDoubt = &UndecidedError{Cause: errors.New("this call took nothing, because only a node's word says what has become of the hold: name an index that has it")}
 
 // couldBeMisledBy reports whether the ledger would accept a wrong capture that was built on a false record.
 func (c *capturer) couldBeMisledBy(hold *chain.Hold) bool {
 	_, repeated := hold.CaptureNamed(c.Reference)
-	return !repeated && (c.All || c.Amount != 0 && len(hold.Parts) > 0 && !c.client.protocol().Rules().OwnPartsAreRaised)
+	return !repeated && (c.All && c.fence == 0 || c.Amount != 0 && len(hold.Parts) > 0 && !c.client.protocol().Rules().OwnPartsAreRaised)
 }
 
 func (c *capturer) indexAgrees(ctx context.Context, hold *chain.Hold) bool {
@@ -314,40 +322,51 @@ func (c *capturer) pay(ctx context.Context, hold *chain.Hold) (Receipt, error) {
 	if c.no != nil {
 		return Receipt{}, c.no
 	}
-	now, err := c.client.Time(ctx)
-	if err != nil {
-		return Receipt{}, err
-	}
-	terms, err := c.terms(hold, chain.ExpiryAt(now.Add(lifetimeFor(c.key))))
-	if err != nil {
-		return Receipt{}, fmt.Errorf("%w: %w", ErrCaptureRefused, err)
-	}
-	paying := c.client.paying(c.key, Purchase{ChainID: c.client.Network().ID, Purchase: terms})
-	receipt, err := paying.reach(ctx, c.level)
+	receipt, err := c.send(ctx, func(expiry chain.Expiry) (chain.Purchase, error) { return c.terms(hold, expiry) })
 	decline, declined := errors.AsType[*DeclinedError](err)
-	if declined {
-		c.client.known.saw(chain.Final, decline.Receipt.Seq)
-		decline.Unsettled = true
-	}
 	switch why := verdictOn(err).Why; {
+	case declined && decline.Receipt.Reason == chain.Overtaken:
+		return Receipt{}, cmp.Or(c.bearOvertaking(c.client, &decline.Receipt), errHoldChanged)
 	case declined && (decline.Receipt.Reason == chain.HoldClosed || decline.Receipt.Reason == chain.CaptureMismatch):
-		c.leastSteps = max(c.leastSteps, len(hold.Captures)+1)
-	case why == verdict.Declined, why == verdict.Denied:
+		if c.leastSteps = max(c.leastSteps, len(hold.Captures)+1); c.unproven {
+			return Receipt{}, c.doubtNode()
+		}
+	case declined && decline.Receipt.PutsUpFence():
+		return Receipt{}, err
+	case declined && c.client.firstFence() != 0: // The chain has just switched.
+	case declined:
+		c.no = unfenced(decline)
+	case why == verdict.Denied:
 		c.no = err
 	case why == verdict.Expired:
-		if c.expiries++; c.expiries == captureAttempts {
-			return Receipt{}, &UndecidedError{Cause: errOwnAttemptExpired}
-		}
+		return Receipt{}, cmp.Or(c.bearExpiry(), errHoldChanged)
 	default:
 		return receipt, err
 	}
 	return Receipt{}, errHoldChanged
 }
 
-// captureAttempts is how many of a call's attempts may expire before it gives up.
-const captureAttempts = 3
-
-var errOwnAttemptExpired = errors.New("this call's attempt has expired, but another call may have done the same")
+// send makes one attempt, and notes what its decline proves.
+func (c *capturer) send(ctx context.Context, termsBy func(chain.Expiry) (chain.Purchase, error)) (Receipt, error) {
+	now, err := c.client.Time(ctx)
+	if err == nil && c.fence != 0 {
+		err = c.client.time.awaitProof(ctx) // By too late a time, the attempt could outlast a fence.
+		now, _ = c.client.nodes.clock.now()
+	}
+	if err != nil {
+		return Receipt{}, err
+	}
+	terms, err := termsBy(chain.ExpiryAt(now.Add(lifetimeFor(c.key))))
+	if err != nil {
+		return Receipt{}, fmt.Errorf("%w: %w", ErrCaptureRefused, err)
+	}
+	receipt, err := c.client.paying(c.key, Purchase{ChainID: c.client.Network().ID, Purchase: terms}).reach(ctx, c.level)
+	if decline, declined := errors.AsType[*DeclinedError](err); declined {
+		c.client.known.saw(chain.Final, decline.Receipt.Seq)
+		c.closed = decline.Receipt.Reason == chain.HoldClosed && (c.fence != 0 || !c.unproven) // Without a fence, it also answers a wrong payer.
+	}
+	return receipt, err
+}
 
 func (c *capturer) terms(hold *chain.Hold, expiry chain.Expiry) (chain.Purchase, error) {
 	plain := chain.Purchase{Payer: hold.Payee, Payee: hold.Payee, Amount: c.Amount, Reference: c.Reference, Expiry: expiry}
@@ -356,10 +375,11 @@ func (c *capturer) terms(hold *chain.Hold, expiry chain.Expiry) (chain.Purchase,
 		plain.Reference = cmp.Or(c.Reference, hold.Reference)
 	}
 	if c.releases() {
-		return plain.WithRelease(hold.ID, hold.Payer)
+		return plain.WithFencedRelease(hold.ID, hold.Payer, c.fence)
 	}
+	var held chain.Amount
 	if c.All {
-		plain.Amount = hold.Held
+		plain.Amount, held = hold.Held, hold.Held
 	}
 	if plain.Amount > hold.Held {
 		return chain.Purchase{}, fmt.Errorf("%w, which is %v", chain.ErrExceedsHold, hold.Held)
@@ -369,7 +389,7 @@ func (c *capturer) terms(hold *chain.Hold, expiry chain.Expiry) (chain.Purchase,
 	}
 	due := slices.DeleteFunc(hold.PartsOf(plain.Amount), isNamed)
 	terms, err := plain.WithCapture(chain.Capture{
-		Hold: hold.ID, From: hold.Payer, Parts: append(due, c.Parts...), KeepOpen: c.KeepOpen, Raised: len(c.Parts),
+		Hold: hold.ID, From: hold.Payer, Parts: append(due, c.Parts...), KeepOpen: c.KeepOpen, Raised: len(c.Parts), Fence: c.fence, Held: held,
 	})
 	if err == nil {
 		err = hold.Fits(&terms)
@@ -396,59 +416,11 @@ func (c *capturer) repeat(ctx context.Context, hold *chain.Hold, earlier chain.P
 		receipt, err = c.recall(ctx)
 		if unlike, ok := errors.AsType[*HoldClosedError](err); ok && unlike.Status != nil {
 			err = differs
+		} else if err != nil && c.unproven {
+			err = errHoldInDoubt
 		} else if err != nil {
 			err = ErrCapturedBefore
 		}
 	}
 	return receipt, err
-}
-
-// recall asks the index for the receipt of an earlier call like this one.
-func (c *capturer) recall(ctx context.Context) (Receipt, error) {
-	if c.index == nil {
-		return Receipt{}, &HoldClosedError{Unknown: errors.New("none was named")}
-	}
-	known, err := c.askIndex(ctx)
-	if failure, ok := errors.AsType[*api.IndexError](err); ok && (failure.Reason == api.IndexNotFound || failure.Reason == api.IndexNotHeld) {
-		return Receipt{}, &HoldClosedError{Unknown: err}
-	} else if err != nil {
-		return Receipt{}, fmt.Errorf("the hold has closed, perhaps by an earlier call like this one; try again, because %w: %w", errIndexFailed, err)
-	} else if known.Payment.Payee != c.key.Account() {
-		return Receipt{}, notThePayee(known.Payment.Payee)
-	}
-	i := slices.IndexFunc(known.Steps, func(step api.IndexedPayment) bool { return c.madeBy(&step.Purchase, known.Payment.Hold) })
-	if i < 0 {
-		return Receipt{}, &HoldClosedError{Status: known.Payment.Hold}
-	}
-	step := &known.Steps[i]
-	return c.client.confirmIndexed(ReadAs(ctx, c.key), c.index, Receipt{Receipt: step.Receipt, Level: step.Level, ChainID: step.ChainID}, c.level)
-}
-
-// askIndex waits until the index has all that the client knows to be final.
-func (c *capturer) askIndex(ctx context.Context) (api.HoldAnswer, error) {
-	index := *c.index
-	index.ChainID = c.client.Network().ID
-	for query := (Query{Level: chain.Final, NotBefore: c.client.known.saw(chain.Final, 0)}); ; {
-		known, err := index.hold(ReadAs(ctx, c.key), c.Hold, query)
-		if failure, ok := errors.AsType[*api.IndexError](err); !ok || failure.Reason != api.IndexBehind || !wait.For(ctx, indexPoll) {
-			return known, err
-		}
-	}
-}
-
-// madeBy reports whether a step of the hold did what this call asks for. Only a capture of All needs the status.
-func (c *capturer) madeBy(step *chain.Purchase, status *api.HoldStatus) bool {
-	terms := step.Capture()
-	sameAmount := step.Total() == c.Amount
-	if c.All {
-		sameAmount = status.Released == 0
-	}
-	return terms.Hold == c.Hold && sameAmount && terms.KeepOpen == c.KeepOpen && (c.Reference == "" || c.Reference == step.Reference) && c.namesPartsOf(step)
-}
-
-// namesPartsOf reports whether the call that made a step named the same parts as this one, in any order.
-func (c *capturer) namesPartsOf(step *chain.Purchase) bool {
-	terms := step.Capture()
-	named := terms.Parts[len(terms.Parts)-terms.Raised:]
-	return len(named) == len(c.Parts) && !slices.ContainsFunc(named, func(part chain.Part) bool { return !slices.Contains(c.Parts, part) })
 }

@@ -40,24 +40,6 @@ func (p *pool) proveTimeIsUp(ctx context.Context, l *link, expiry chain.Expiry) 
 	}
 }
 
-// seqPast returns the seq of a final block that is past the expiry. At [chain.Sealed], a sealed one must be past it too.
-func (p *pool) seqPast(ctx context.Context, expiry chain.Expiry, level chain.Level) (seq uint64, err error) {
-	err = p.read(ctx, func(l *link) error {
-		var latest api.Block
-		if err := p.call(ctx, l, 0, api.MethodBlock, api.BlockParams{}, &latest); err != nil {
-			return err
-		}
-		if err := p.known.checkTimeIsUp(expiry, latest.Anchor); err != nil {
-			return err
-		}
-		if seq = latest.Anchor.Headers[0].Seq; level == chain.Sealed {
-			return p.proveSealedPast(ctx, l, expiry)
-		}
-		return nil
-	})
-	return seq, err
-}
-
 func isRateLimited(err error) bool { return hasCode(err, api.CodeRateLimited) }
 
 // waitOutRate repeats a call that is rate_limited, after the pause that the node asks for. The call before it

@@ -14,6 +14,9 @@ import (
 //
 // While the account is stopped, a guardian that is not kept goes only after its delay. It needs version 5 of the protocol.
 func (c *Client) KeepOnlyKeys(ctx context.Context, owner Signer, keys []chain.AccountKey, guardian chain.Guardian, level chain.Level) (Receipt, error) {
+	if _, err := c.Time(ctx); err != nil { // Its answer also tells of a switch.
+		return Receipt{}, err
+	}
 	if !c.nodes.checkedProtocol(ctx).Rules().KeepsOnlyKeys {
 		return Receipt{}, fmt.Errorf("%w: revoke each key by itself", ErrOldProtocol)
 	}

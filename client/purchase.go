@@ -94,9 +94,6 @@ var (
 type DeclinedError struct {
 	// Receipt is final.
 	Receipt Receipt
-	// Unsettled says that this was one attempt at a request or a capture, and that another which an earlier call left undecided could
-	// still pay that. The payer may try the request again, but should not pay in another way yet.
-	Unsettled bool
 }
 
 func (e *DeclinedError) Error() string {

@@ -86,17 +86,3 @@ func TestAChangeOfKeysThatItsOwnFirstCallOvertakesSucceeds(t *testing.T) {
 		equal(t, listed, true)
 	})
 }
-
-func TestADeclinedCaptureIsNotSafeToPayAfresh(t *testing.T) {
-	memnet.Test(t, func(t *testing.T) {
-		f := startForgetful(t, 1000, rpc.Limits{})
-		hold := f.placeHold()
-		_, err := f.Submit(f.ctx, f.Cluster.Act(0, &chain.SetReserve{Reserve: 1000}))
-		must(t, err)
-		toNewcomer := client.Capture{Hold: hold, Amount: 40, Parts: []chain.Part{{Payee: chain.Address{9}, Amount: 1}}}
-		_, err = f.Capture(f.ctx, f.AccountKeys[1], nil, toNewcomer, chain.Final)
-		if !errors.Is(err, client.ErrDeclined) || client.SafeToPayAfresh(err) {
-			t.Errorf("got %v, safe: %v", err, client.SafeToPayAfresh(err))
-		}
-	})
-}

@@ -11,7 +11,6 @@ import (
 	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/internal/lab/chaintest"
-	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/lab/rpctest"
 	"kestrel/internal/node/rpc"
@@ -22,8 +21,12 @@ const day = 24 * time.Hour
 
 // startForgetful runs a chain of the latest version, whose one node keeps only so many blocks.
 func startForgetful(t *testing.T, blocks uint64, limits rpc.Limits) *fixture {
+	return startForgetfulIn(t, chain.LatestProtocol, blocks, limits)
+}
+
+func startForgetfulIn(t *testing.T, version chain.Protocol, blocks uint64, limits rpc.Limits) *fixture {
 	f := &fixture{net: memnet.New(), t: t}
-	f.Cluster = rpctest.StartIn(chain.LatestProtocol, f.net, 0, limits)
+	f.Cluster = rpctest.StartIn(version, f.net, 0, limits)
 	t.Cleanup(f.Cluster.Close)
 	f.Serve(f.NewNode(replica.Options{Retain: blocks, CheckpointEvery: 4}), limits)
 	f.Run()
@@ -305,76 +308,6 @@ func TestASlowPromptPaysALink(t *testing.T) {
 	})
 }
 
-// A distractedSigner is slow only the first time.
-type distractedSigner struct {
-	client.Signer
-	once *sync.Once
-}
-
-func (s distractedSigner) SignPayment(payment *chain.Payment) error {
-	s.once.Do(func() { time.Sleep(40 * time.Second) })
-	return s.Signer.SignPayment(payment)
-}
-
-func TestASecondPromptsAttemptIsSentOnlyNearItsExpiry(t *testing.T) {
-	memnet.Test(t, func(t *testing.T) {
-		f := startForgetful(t, 1000, rpc.Limits{})
-		paid, err := f.PayRequest(f.ctx, distractedSigner{f.AccountKeys[0], new(sync.Once)}, f.sell(client.Sale{Amount: 10, Lifetime: day}), client.PayOptions{})
-		must(t, err)
-		equal(t, time.Until(paid.Expiry.Time()) < 21*time.Second, true)
-	})
-}
-
-func TestANodesEarlyTimeDoesNotShortenALinksDecline(t *testing.T) {
-	memnet.Test(t, func(t *testing.T) {
-		f := startForgetful(t, 1000, rpc.Limits{})
-		link, began := f.sell(client.Sale{Amount: chaintest.Funds + 1, Lifetime: day}), time.Now()
-		earlier := f.heldUp(link, 0)
-		f.connectTo(f.altering(api.MethodStatus, func(result any) any {
-			if time.Since(began) < time.Second {
-				result.(map[string]any)["slot"] = chain.SlotAt(time.Now().Add(-15 * time.Second))
-			}
-			return result
-		}), f.Nodes[0].URL)
-		time.AfterFunc(4*time.Second, func() { _, _ = f.Time(f.ctx) })
-		equal(t, client.SafeToPayAfresh(errorOf(f.PayRequest(f.ctx, promptCounter{f.AccountKeys[0], new(sync.Map)}, link, client.PayOptions{}))), true)
-		equal(t, time.Now().After(earlier.Expiry.Time()), true)
-	})
-}
-
-// leftByALateTime pays a link through a node whose time is 9 s late. It returns how long the attempt could still have been kept.
-func (f *fixture) leftByALateTime(fast time.Duration) time.Duration {
-	link, began := f.sell(client.Sale{Amount: 10, Lifetime: day}), time.Now()
-	liar := f.altering(api.MethodStatus, func(result any) any {
-		result.(map[string]any)["slot"] = chain.SlotAt(time.Now().Add(f.Ahead + 9*time.Second))
-		return result
-	})
-	wallet, err := client.ConnectWithClocks(f.ctx, client.Config{DialContext: f.DialContext, URLs: []string{liar}}, func() (time.Time, time.Duration) {
-		return time.Now().Add(fast), time.Since(began)
-	})
-	must(f.t, err)
-	defer wallet.Close()
-	paid, err := wallet.PayRequest(f.ctx, promptCounter{f.AccountKeys[0], new(sync.Map)}, link, client.PayOptions{})
-	must(f.t, err)
-	return paid.Expiry.Time().Sub(time.Now().Add(f.Ahead))
-}
-
-func TestANodesLateTimeDoesNotStretchALinksAttempt(t *testing.T) {
-	memnet.Test(t, func(t *testing.T) {
-		if left := startForgetful(t, 1000, rpc.Limits{}).leftByALateTime(0); left > 22*time.Second {
-			t.Errorf("the attempt was sent with %v left", left)
-		}
-	})
-}
-
-func TestAFastClockDoesNotVouchForANodesLateTime(t *testing.T) {
-	memnet.Test(t, func(t *testing.T) {
-		if left := startForgetful(t, 1000, rpc.Limits{}).leftByALateTime(9 * time.Second); left > 22*time.Second {
-			t.Errorf("the attempt was sent with %v left", left)
-		}
-	})
-}
-
 func TestALinkWaitsUntilTheTimeIsProven(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		f := startForgetful(t, 1000, rpc.Limits{})
@@ -393,98 +326,6 @@ func TestALinkWaitsUntilTheTimeIsProven(t *testing.T) {
 		_, err = f.PayRequest(f.ctx, f.AccountKeys[0], link, client.PayOptions{})
 		must(t, err)
 	})
-}
-
-func TestKnownIssueALinksDeclineTakesOverTwentySeconds(t *testing.T) {
-	var took time.Duration
-	memnet.Test(t, func(t *testing.T) {
-		f := startForgetful(t, 1000, rpc.Limits{})
-		began := time.Now()
-		_, _ = f.payRequest(0, f.sell(client.Sale{Amount: chaintest.Funds + 1, Lifetime: day}), 0)
-		took = time.Since(began)
-	})
-	knownissue.Expect(t, "the decline is held back", took > 20*time.Second)
-}
-
-// attemptsAroundACrash has a poor payer try a request three times, each with a new client. The second call ends as it sends.
-// It returns that call's last attempt, and the one whose decline the third call gives.
-func (f *fixture) attemptsAroundACrash(request chain.Request) (undecided, declined chain.ID) {
-	_, err := f.payRequest(0, request, 0)
-	first, _ := errors.AsType[*client.DeclinedError](err)
-	ctx, cancel := context.WithCancel(f.ctx)
-	defer cancel()
-	_, _ = f.anotherClient().PayRequest(ctx, f.AccountKeys[0], request, client.PayOptions{OnAttempt: func(p client.Purchase) {
-		if undecided = p.ID(); undecided != first.Receipt.ID {
-			cancel()
-		}
-	}})
-	_, err = f.payRequest(0, request, 0)
-	last, _ := errors.AsType[*client.DeclinedError](err)
-	return undecided, last.Receipt.ID
-}
-
-func TestADeclineSettlesTheAttemptThatAnEarlierCallLeftUndecided(t *testing.T) {
-	memnet.Test(t, func(t *testing.T) {
-		f := startForgetful(t, 1000, rpc.Limits{})
-		undecided, declined := f.attemptsAroundACrash(f.sell(client.Sale{Amount: 2 * chaintest.Funds}))
-		equal(t, declined, undecided)
-	})
-}
-
-// heldUp returns the attempt of a call that ends as it sends. The signer is one whose attempts live longest.
-func (f *fixture) heldUp(request chain.Request, tip chain.Amount) (attempt client.Purchase) {
-	ctx, cancel := context.WithCancel(f.ctx)
-	defer cancel()
-	_, _ = f.anotherClient().PayRequest(ctx, hesitantSigner{f.AccountKeys[0]}, request, client.PayOptions{Extra: tip, OnAttempt: func(p client.Purchase) {
-		attempt = p
-		cancel()
-	}})
-	return attempt
-}
-
-func TestALinksDeclineOutwaitsAnEarlierAttempt(t *testing.T) {
-	memnet.Test(t, func(t *testing.T) {
-		f := startForgetful(t, 1000, rpc.Limits{})
-		link := f.sell(client.Sale{Amount: chaintest.Funds + 1, Lifetime: day})
-		earlier := f.heldUp(link, 0)
-		var late sync.WaitGroup
-		late.Go(func() {
-			time.Sleep(time.Until(earlier.Expiry.Time()) - 2*time.Second)
-			f.topUp()
-			if _, err := f.pay(earlier, chain.Final); err != nil {
-				t.Error(err)
-			}
-		})
-		paid, err := f.payRequest(0, link, 0)
-		late.Wait()
-		must(t, err)
-		equal(t, paid.ID, earlier.ID())
-	})
-}
-
-func TestADeclineIsSafeOnlyOnceNoEarlierAttemptCanPay(t *testing.T) {
-	for name, c := range map[string]struct {
-		sale    client.Sale
-		timeout time.Duration
-		safe    bool
-	}{
-		"a fixed amount":           {client.Sale{}, 3 * time.Second, true},
-		"a tip":                    {client.Sale{Open: true}, 3 * time.Second, false},
-		"a link":                   {client.Sale{Lifetime: day}, 25 * time.Second, true},
-		"a link, with little time": {client.Sale{Lifetime: day}, 3 * time.Second, false},
-	} {
-		memnet.Run(t, name, func(t *testing.T) {
-			f := startForgetful(t, 1000, rpc.Limits{})
-			c.sale.Amount = 2 * chaintest.Funds
-			request, told := f.sell(c.sale), 0
-			ctx, cancel := context.WithTimeout(f.ctx, c.timeout)
-			defer cancel()
-			_, err := f.PayRequest(ctx, f.AccountKeys[0], request, client.PayOptions{OnDeclined: func(client.Receipt) { told++ }})
-			if !errors.Is(err, client.ErrDeclined) || client.SafeToPayAfresh(err) != c.safe || told != 1 {
-				t.Errorf("got %#v, after %d declines", err, told)
-			}
-		})
-	}
 }
 
 // A promptCounter notes the purchases that its user is asked about.

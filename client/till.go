@@ -20,7 +20,7 @@ import (
 var ErrRequestExpired = errors.New("the request expired unpaid")
 
 // AwaitRequest waits until somebody has paid a request at the level or higher, and returns the first
-// such receipt, checked against the validators' keys. Any error but [ErrRequestExpired] leaves open
+// such receipt, checked against the validators' keys. Any error but [ErrRequestExpired], which [ErrRequestCancelled] wraps, leaves open
 // whether the request was paid.
 //
 // A till may call it at any time, also after a restart of its own. Any node knows a request that lasts a minute or more
@@ -52,8 +52,6 @@ type requestQuestion struct {
 	declined func(Receipt) bool
 	// openAt, if not nil, ends the wait with errStillOpen once a current node that has reached this seq knows of no payment.
 	openAt *uint64
-	// seconded says that errStillOpen takes the word of two nodes, as an expiry does.
-	seconded bool
 	// replay allows reading the payee's payments instead, if no node in reach can look a plain request up.
 	replay bool
 }
@@ -82,6 +80,7 @@ func (c *Client) findRequest(ctx context.Context, q requestQuestion) (Receipt, e
 	}
 	q.level = min(level, chain.Final)
 	t := &till{tour: c.nodes.tour(), requestQuestion: q, sealed: level == chain.Sealed, recorded: c.recordedPayment, unrecorded: c.isUnrecorded, told: map[chain.ID]bool{}}
+	t.cancelled = c.proveCancelled
 	receipt, err := t.await(ctx)
 	if q.replay && request.IsPlain() && hasCode(err, api.CodeNoMethod) {
 		return c.replayRequest(ctx, request, level)
@@ -123,6 +122,8 @@ type till struct {
 	recorded func(context.Context, chain.Request) (Receipt, error)
 	// unrecorded tells that a brief request is open without its history.
 	unrecorded func(context.Context, chain.Request, uint64) bool
+	// cancelled proves what a node says of a cancellation.
+	cancelled func(context.Context, chain.Request, chain.ID, chain.Level) error
 	// rising says that the latest answer had a payment below the level.
 	rising      bool
 	told        map[chain.ID]bool
@@ -155,9 +156,9 @@ func (t *till) await(ctx context.Context) (Receipt, error) {
 		case err == nil:
 			t.absence = testimony{}
 			t.Served()
-		case errors.Is(err, errStillOpen) && !t.seconded:
+		case errors.Is(err, errStillOpen), errors.Is(err, ErrRequestCancelled):
 			return Receipt{}, err
-		case errors.Is(err, ErrRequestExpired), errors.Is(err, errStillOpen):
+		case errors.Is(err, ErrRequestExpired):
 			if err := t.doubt(ctx, err); err != nil {
 				return Receipt{}, err
 			}
@@ -218,7 +219,9 @@ func (t *till) step(ctx context.Context) (receipt Receipt, err error) {
 		var answer api.Payment
 		report := clienttrace.AskRequest(ctx, l.node)
 		err = t.nodes.call(ctx, l, hold, api.MethodRequest, question, &answer)
-		if report(&answer, err); err == nil {
+		if report(&answer, err); err == nil && answer.State == api.StateCancelled {
+			return t.judgeCancelled(ctx, &answer)
+		} else if err == nil {
 			receipt, err = t.judge(l, &answer)
 		}
 		if t.sealed && errors.Is(err, ErrRequestExpired) {
@@ -227,6 +230,17 @@ func (t *till) step(ctx context.Context) (receipt Receipt, err error) {
 		return err
 	})
 	return receipt, err
+}
+
+// judgeCancelled leaves a payer to its attempt, whose decline is proven anyway.
+func (t *till) judgeCancelled(ctx context.Context, answer *api.Payment) error {
+	switch {
+	case t.openAt != nil:
+		return errStillOpen
+	case t.sealed:
+		return t.cancelled(ctx, t.request, answer.ID, chain.Sealed)
+	}
+	return t.cancelled(ctx, t.request, answer.ID, t.level)
 }
 
 func (t *till) judge(l *link, answer *api.Payment) (Receipt, error) {

@@ -15,11 +15,11 @@ func SafeToPayAfresh(err error) bool { return verdictOn(err).Answer == verdict.N
 func verdictOn(err error) verdict.Verdict {
 	e := verdict.Evidence{Wanted: chain.Final, Denied: isDenied(err)}
 	_, paidByAnother := errors.AsType[*RequestPaidError](err)
-	switch decline, declined := errors.AsType[*DeclinedError](err); {
+	switch _, othersOpen := errors.AsType[unfencedDecline](err); {
 	case err == nil, paidByAnother:
 		e.Outcome, e.Level, e.Rival = chain.Paid, chain.Final, paidByAnother
-	case errors.Is(err, ErrDeclined):
-		e.Outcome, e.Level, e.OthersOpen = chain.Declined, chain.Final, declined && decline.Unsettled
+	case errors.Is(err, ErrDeclined), othersOpen:
+		e.Outcome, e.Level, e.OthersOpen = chain.Declined, chain.Final, othersOpen
 	case errors.Is(err, ErrExpired):
 		e.Absent = chain.Final
 	}

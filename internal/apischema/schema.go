@@ -17,6 +17,7 @@ type object = map[string]any
 var texts = map[reflect.Type]object{
 	reflect.TypeFor[chain.Hash]():        hex(32, "A SHA-256 hash."),
 	reflect.TypeFor[chain.ID]():          hex(32, "A purchase's id, which starts with its expiry."),
+	reflect.TypeFor[chain.KeyTag]():      hex(16, "Stands for a key together with its grant."),
 	reflect.TypeFor[chain.Salt]():        hex(8, "Random bytes that keep equal orders apart."),
 	reflect.TypeFor[chain.PublicKey]():   hex(32, "An Ed25519 public key."),
 	reflect.TypeFor[chain.Signature]():   hex(64, "An Ed25519 signature."),

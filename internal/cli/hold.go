@@ -51,8 +51,6 @@ func (f *holdFlags) run(ctx context.Context, out io.Writer, call holdCall) error
 			return exitError{fmt.Errorf("%w\nAn earlier run may have done this: run it again with an --index-token-file for the account", err), exitUndecided}
 		case errors.Is(err, client.ErrHoldClosed):
 			return exitError{err, exitDeclined}
-		case errors.Is(err, client.ErrDeclined):
-			return explainRefund(fmt.Errorf("%w\nAn earlier run that was left undecided may still take the money, so close the hold before you charge in another way", err))
 		default:
 			return explainRefund(err)
 		}

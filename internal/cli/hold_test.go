@@ -8,12 +8,11 @@ import (
 	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/internal/lab/chaintest"
-	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/lab/rpctest"
 	"kestrel/internal/state/keyfile"
 )
 
-func TestKnownIssueACaptureExitsAsDeclinedAndIsThenMade(t *testing.T) {
+func TestACaptureThatExitsAsDeclinedIsNotMadeByAnEarlierRun(t *testing.T) {
 	inLatestProtocol(t, func(t *testing.T, w *wallet) {
 		succeed(t, keyfile.Save(w.key+".shop", w.AccountKeys[1]))
 		c, err := client.Connect(t.Context(), client.Config{URLs: w.URLs(), DialContext: w.DialContext})
@@ -38,6 +37,9 @@ func TestKnownIssueACaptureExitsAsDeclinedAndIsThenMade(t *testing.T) {
 		time.Sleep(time.Second)
 		shop, err := c.Balance(t.Context(), w.Address(1), chain.Provisional)
 		succeed(t, err)
-		knownissue.Expect(t, "the first run's attempt takes the money", shop.Balance > chaintest.Funds)
+		if shop.Balance != chaintest.Funds {
+			t.Error("the first run's attempt has taken the money")
+		}
+		w.expect(capture, 0, "Captured")
 	})
 }

@@ -83,7 +83,7 @@ func explainKeyChange(err error) error {
 		return exitError{fmt.Errorf("%w\nThe change may have been made: 'kestrel key list' shows it, and it is safe to repeat", err), exitUndecided}
 	case errors.Is(err, client.ErrDeclined):
 		return exitError{err, exitDeclined}
-	case errors.Is(err, client.ErrNoSuchKey):
+	case errors.Is(err, client.ErrNoSuchKey), errors.Is(err, client.ErrOldProtocol):
 		return exitError{err, exitUsage}
 	}
 	return err

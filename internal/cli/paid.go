@@ -45,7 +45,9 @@ func (p *paidCommand) Run(ctx context.Context, out io.Writer) error {
 			err = p.confirmEnd(ctx, index)
 		}
 	case api.RequestExpired:
-		err = exitError{client.ErrRequestExpired, exitExpired}
+		if err = (exitError{client.ErrRequestExpired, exitExpired}); status.Cancelled {
+			err = exitError{client.ErrRequestCancelled, exitExpired}
+		}
 	default:
 		err = exitError{errors.New("the request is not paid yet, but still can be, so make no other for this order"), exitUndecided}
 	}

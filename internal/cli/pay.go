@@ -28,6 +28,7 @@ type payCommand struct {
 	Purchase  string          `placeholder:"FILE" help:"Save the purchase here before sending it. If the file exists, pay that purchase instead of a new one; --to and --amount may then be left out."`
 	Timeout   time.Duration   `default:"30s" help:"How long to keep trying."`
 	JSON      bool            `help:"Print the outcome, with its proof, as JSON."`
+	Cancel    bool            `help:"Pay nothing, and call off what an earlier run of this command left undecided."`
 	fromFlag
 	saleFlags
 	clientFlags
@@ -37,11 +38,17 @@ type payCommand struct {
 func (*payCommand) Help() string {
 	return `Give a shop's request, or else --to and --amount. With a request, or with --purchase, the same command can be run again at any time and never pays twice. A request that was declined is tried again. Without either, or with a reusable code and no --purchase, each run is a new payment. If the nodes have pruned the purchase, an index is asked what became of it.
 
+After an undecided run on a request, --cancel settles it without paying: it exits with 0 if that run has paid, and otherwise with 3.
+
 Exit codes: 0 paid; 3 declined and 4 expired, after which it is safe to pay afresh; 5 undecided, after which it is not; 9 denied, because the key has no authority for it; 1 and 2, this run sent nothing.`
 }
 
 func (p *payCommand) Validate() error {
 	switch {
+	case p.Cancel && (!p.Request.given || p.Request.IsReusable() && p.Purchase == ""):
+		return errors.New("--cancel needs the shop's request, and for a reusable code also the saved --purchase")
+	case p.Cancel && p.Purchase == "":
+		return nil
 	case p.Request.given && (p.To != nil || p.Reference != "" || p.Purchase != "" && !p.Request.IsReusable() || p.saleFlags.given()):
 		return errors.New("a request fixes the whole purchase, so it takes no --to, --reference, --split or --hold, and only a reusable code takes --purchase")
 	case p.Request.given:
@@ -98,11 +105,14 @@ func (p *payCommand) Run(ctx context.Context, out io.Writer) error {
 	if p.Request.given && p.Purchase == "" {
 		pay = p.payRequest
 	}
+	if p.Cancel {
+		pay = p.cancel
+	}
 	receipt, err := pay(ctx, c, key, view)
 	if _, undecided := errors.AsType[*client.UndecidedError](err); err == nil {
 		report.ID, report.Receipt = receipt.ID, &receipt
 		_, _ = io.WriteString(progress, describeWaivers(&receipt))
-	} else if report.ID == (chain.ID{}) && !undecided && !client.SafeToPayAfresh(err) {
+	} else if report.ID == (chain.ID{}) && !undecided && !client.SafeToPayAfresh(err) && explainDenial(err) == nil {
 		return err
 	}
 	if undecided, ok := errors.AsType[*client.UndecidedError](err); ok {
@@ -134,9 +144,6 @@ func (r *payReport) conclude(err error) error {
 	case err == nil:
 		r.Outcome = "paid"
 		return nil
-	case declined && decline.Unsettled:
-		r.ID, r.Outcome, r.Reason = chain.ID{}, "undecided", decline.Receipt.Reason
-		return exitError{fmt.Errorf("this attempt was %w\nYou can try again. If an earlier run was left undecided, it may still pay the request, so do not pay in another way yet", err), exitUndecided}
 	case declined:
 		r.Outcome, r.Reason, r.Receipt = "declined", decline.Receipt.Reason, &decline.Receipt
 		return exitError{err, exitDeclined}
@@ -218,7 +225,7 @@ func (p *payCommand) prepare(ctx context.Context, c *client.Client, payer chain.
 	if _, err := c.Time(ctx); err != nil {
 		return client.Purchase{}, err
 	}
-	purchase, err := p.newPurchase(c, payer)
+	purchase, err := p.newPurchase(ctx, c, payer)
 	if err != nil {
 		return purchase, exitError{err, exitUsage}
 	}
@@ -231,7 +238,7 @@ func (p *payCommand) prepare(ctx context.Context, c *client.Client, payer chain.
 	return p.loadPurchase(c, payer) // Another run has just saved one.
 }
 
-func (p *payCommand) newPurchase(c *client.Client, payer chain.Address) (client.Purchase, error) {
+func (p *payCommand) newPurchase(ctx context.Context, c *client.Client, payer chain.Address) (client.Purchase, error) {
 	if !p.Request.given {
 		return c.Prepare(client.Order{
 			Payer: payer, Payee: chain.Address(*p.To), Amount: chain.Amount(*p.Amount), Reference: p.Reference, Parts: p.parts(), HoldFor: time.Duration(p.Hold),
@@ -241,20 +248,20 @@ func (p *payCommand) newPurchase(c *client.Client, payer chain.Address) (client.
 	if err != nil {
 		return fresh, err
 	}
-	return p.useOfCode(fresh)
+	return p.useOfCode(fresh, c.FenceFor(ctx, p.Request.Request, payer))
 }
 
 // useOfCode returns the use of the reusable request that has a purchase's payer, expiry and salt.
-func (p *payCommand) useOfCode(like client.Purchase) (client.Purchase, error) {
+func (p *payCommand) useOfCode(like client.Purchase, fence chain.Fence) (client.Purchase, error) {
 	extra, _ := p.extra() // Validate has checked it.
-	terms, err := p.Request.Attempt(chain.Attempt{Payer: like.Payer, Extra: extra, Expiry: like.Expiry, Salt: like.Salt})
+	terms, err := p.Request.Attempt(chain.Attempt{Payer: like.Payer, Extra: extra, Expiry: like.Expiry, Salt: like.Salt, Fence: fence})
 	return client.Purchase{ChainID: p.Request.ChainID, Purchase: terms}, err
 }
 
 // asksForAnother reports whether the command line contradicts a saved purchase.
 func (p *payCommand) asksForAnother(saved client.Purchase) bool {
 	if p.Request.given {
-		use, err := p.useOfCode(saved)
+		use, err := p.useOfCode(saved, saved.Fence())
 		return err != nil || use.ID() != saved.ID()
 	}
 	return p.To != nil && saved.Payee != chain.Address(*p.To) || p.Amount != nil && saved.Total() != chain.Amount(*p.Amount) ||

@@ -36,11 +36,7 @@ func (p *payCommand) payRequest(ctx context.Context, c *client.Client, key clien
 	earlier := lockedSoFar(ctx, c)
 	receipt, err := c.PayRequest(ctx, key, p.Request.Request, client.PayOptions{
 		Level: chain.Level(p.Wait), Extra: extra, OnAttempt: view.attempt,
-		OnDeclined: func(decline client.Receipt) {
-			if p.Request.IsLasting() {
-				_, _ = fmt.Fprintf(view.out, "  declined: %s\n  waiting until no earlier attempt can pay the link\n", decline.Reason.Explain())
-			}
-		},
+		OnDeclined: func(decline client.Receipt) { view.report.Reason = decline.Reason }, // Even if that leaves the request undecided.
 		OnProgress: func(step client.Progress) {
 			if step.Revoked != nil || step.Seq > earlier {
 				view.step(step)
@@ -48,9 +44,13 @@ func (p *payCommand) payRequest(ctx context.Context, c *client.Client, key clien
 		},
 	})
 	if err == nil && view.shown == 0 {
-		_, _ = fmt.Fprintf(view.out, "This account has already paid the request: %v, %s\nPayment %v\n", money(receipt.Total(), view.currency), describePlace(&receipt), receipt.ID)
+		view.paidEarlier(&receipt)
 	}
 	return receipt, err
+}
+
+func (v *payView) paidEarlier(receipt *client.Receipt) {
+	_, _ = fmt.Fprintf(v.out, "This account has already paid the request: %v, %s\nPayment %v\n", money(receipt.Total(), v.currency), describePlace(receipt), receipt.ID)
 }
 
 // lockedSoFar returns the seq of a partial block that is already locked, and so holds nothing that is sent from now on.

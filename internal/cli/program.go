@@ -36,6 +36,7 @@ type WalletCommands struct {
 	Groups     groupsCommand     `cmd:"" group:"Wallets and shops" help:"List an index's groups of accounts."`
 	Settlement settlementCommand `cmd:"" group:"Wallets and shops" help:"Report a month's fees, and its net flows between groups and issuers."`
 	Capture    captureCommand    `cmd:"" group:"Wallets and shops" help:"Take all or part of a hold."`
+	Cancel     cancelCommand     `cmd:"" group:"Wallets and shops" help:"Close a request that nobody has paid."`
 	Release    releaseCommand    `cmd:"" group:"Wallets and shops" help:"Give up a hold."`
 	Hold       holdCommand       `cmd:"" group:"Wallets and shops" help:"Show what has become of a hold."`
 	Refund     refundCommand     `cmd:"" group:"Wallets and shops" help:"Give back all or part of a payment."`

@@ -28,7 +28,7 @@ type requestCommand struct {
 func (*requestCommand) Help() string {
 	return `It prints a URI for one order, to show as a QR code or hand to 'kestrel pay'. It can be paid once, by anybody.
 
-Each run makes a different request. Make another for the same order only once 'kestrel paid URI' has said that this one expired.`
+Each run makes a different request. Make another for the same order only once 'kestrel paid URI' has said that this one expired, or 'kestrel cancel URI' has closed it.`
 }
 
 func (r *requestCommand) Validate() error {

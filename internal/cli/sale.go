@@ -83,6 +83,9 @@ func successWord(p *chain.Purchase) string {
 	case p.IsRelease():
 		return "released"
 	}
+	if _, cancels := p.Cancels(); cancels {
+		return "cancelled"
+	}
 	return "paid"
 }
 

@@ -420,7 +420,7 @@ export interface Acceptance {
 /** What a node knows of a purchase. */
 export interface Payment {
   id: Hex;
-  state: Level | "accepted" | "pending" | "dropped" | "expired" | "unknown";
+  state: Level | "accepted" | "pending" | "dropped" | "expired" | "cancelled" | "unknown";
   scope?: Scope;
   acceptance?: Acceptance;
   receipt?: Receipt;

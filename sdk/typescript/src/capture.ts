@@ -1,8 +1,16 @@
 // Captures and releases that are safe to repeat. docs/payments.md explains how.
 
-import type { Amount, Hex, Level, ProvenReceipt, Purchase } from "./api.js";
-import { ownAttemptExpired } from "./declines.js";
-import { CaptureError, DeclinedError, HoldClosedError, IndexError, KestrelError, MalformedError } from "./errors.js";
+import type { Amount, Hex, Level, ProvenReceipt, Purchase, Records } from "./api.js";
+import {
+  CaptureError,
+  DeclinedError,
+  HoldClosedError,
+  IndexError,
+  MalformedError,
+  NO_ID,
+  UndecidedError,
+} from "./errors.js";
+import { Patience, WITHDRAWAL, firstFence, holdFenceKey, readFence, unfenced } from "./fence.js";
 import { type Hold, MAX_OPEN_CAPTURES, captureNamed, partsDue } from "./hold.js";
 import type { HoldAnswer, HoldStatus, IndexedPayment } from "./index-api.js";
 import type { Index } from "./index-client.js";
@@ -18,6 +26,7 @@ import { totalOf } from "./postings.js";
 import { encodeReference, isPurchaseId, lifetimeFor, randomSalt } from "./purchase.js";
 import { saleOf } from "./sale.js";
 import { type Signer, accountOf } from "./signer.js";
+import type { Timekeeper } from "./timekeeper.js";
 import { safeToPayAfresh, verdictOn } from "./verdict.js";
 import { sleep, withTimeout } from "./wait.js";
 
@@ -57,8 +66,6 @@ const RETRY_MS = 100;
 const RECEIPT_PATIENCE_MS = 1500;
 /** Takes its place once nothing else can confirm the hold. */
 const SLOW_RECEIPT_PATIENCE_MS = 20_000;
-/** How many of a call's attempts may expire before it gives up. */
-const ATTEMPTS = 3;
 
 const textOf = ({ payee, amount }: Part) => `${payee}=${amount}`;
 
@@ -81,13 +88,22 @@ export function captureStep(capture: Capture): Step {
   return { ...releaseStep(hold), takes, keepOpen, reference, parts: parseParts(parts) };
 }
 
-type SaidHold = Hold & { unseconded?: boolean };
+const inDoubt = () =>
+  new UndecidedError(
+    NO_ID,
+    "this call took nothing, because only a node's word says what has become of the hold: name an index that has it",
+  );
 
 /** What a capturer needs of a client. `finalSeq` is the latest that it has reported as final. */
 export interface HoldChain extends Chain {
   hold(id: Hex, options: LevelOptions): Promise<Hold | undefined>;
-  /** Returns the final hold by a proof, or else by the word of two nodes. That of the client's only node is `unseconded`. */
-  confirmedHold(id: Hex): Promise<SaidHold | undefined>;
+  records(keys: Hex[], options: LevelOptions): Promise<Records>;
+  /** Returns the final hold, by a proof unless that is withheld. That it is closed is only a node's word. */
+  finalHold(id: Hex): Promise<(Hold & { unproven: boolean }) | undefined>;
+  timekeeper: Pick<Timekeeper, "beginProof" | "awaitProof">;
+  noteFinal(seq: number): void;
+  /** Has later reads begin at another node, and returns how many there are. */
+  suspectNode(): number;
   wait(id: Hex, options: LevelOptions): Promise<ProvenReceipt>;
   finalSeq(): number;
   /** Waits until a hold's present final state is sealed. */
@@ -98,9 +114,17 @@ export interface HoldChain extends Chain {
 export class Capturer {
   /** How many steps a node must show, to be past every record that led to a decline. */
   #leastSteps = 0;
-  /** An attempt's decline or denial. It is the answer only if the hold then shows that no other call has made the capture. */
-  #no: Error | undefined;
-  #expiries = 0;
+  /** What the next attempt names. It is read with the hold. */
+  #fence = 0;
+  /** A denial, or a decline that did not fence. It is the answer only if the hold then shows that no other call has made the capture. */
+  #no: unknown;
+  /** A decline has proven the hold closed. */
+  #closed = false;
+  /** The hold's record is only a node's word. */
+  #unproven = false;
+  /** How often the ledger has contradicted a node. */
+  #doubts = 0;
+  readonly #patience: Patience;
 
   constructor(
     private readonly client: HoldChain,
@@ -111,6 +135,7 @@ export class Capturer {
     private readonly signal: AbortSignal,
   ) {
     checkLevel(level);
+    this.#patience = new Patience(client.noteFinal);
   }
 
   async run(): Promise<IndexedPayment> {
@@ -133,8 +158,7 @@ export class Capturer {
   }
 
   async #attempt(): Promise<IndexedPayment | undefined> {
-    const said =
-      (await this.client.hold(this.step.hold, this.#at("provisional"))) ?? (await this.#placedHold("provisional"));
+    const said = (await this.#readHoldAndFence()) ?? (await this.#placedHold("provisional"));
     // Until it is final, what has closed the hold may yet be revoked.
     if (!said) return (await this.#placedHold("final")) ? undefined : this.#doubtClosure();
     if (said.captures.length > 0) {
@@ -151,18 +175,28 @@ export class Capturer {
         if (provable && (await this.#matchesReceipts(said, SLOW_RECEIPT_PATIENCE_MS))) return said;
         throw failure;
       });
-    return hold ? this.#take(hold) : this.#recall();
+    return hold ? this.#take(hold) : this.#doubtClosure();
   }
 
-  async #confirmedHold(): Promise<Hold | undefined> {
-    const hold = await this.client.confirmedHold(this.step.hold);
-    if (!hold) return undefined;
-    this.#checkPayee(hold);
-    if (hold.unseconded && !captureNamed(hold, this.step.reference)) await this.#second(hold);
+  async #readHoldAndFence(): Promise<Hold | undefined> {
+    const [{ client, signal }, id] = [this, this.step.hold];
+    if (firstFence(client.network)) void client.timekeeper.beginProof();
+    const fence = readFence(client, holdFenceKey(id, accountOf(this.key)), signal);
+    const hold = await client.hold(id, this.#at("provisional"));
+    this.#fence = await fence;
     return hold;
   }
 
-  /** Believes a node that the hold is closed only if the index or another node says so too. */
+  async #confirmedHold(): Promise<Hold | undefined> {
+    const hold = await this.client.finalHold(this.step.hold);
+    if (!hold) return undefined;
+    this.#checkPayee(hold);
+    this.#unproven = hold.unproven;
+    if (hold.unproven && !captureNamed(hold, this.step.reference)) await this.#second(hold);
+    return hold;
+  }
+
+  /** Answers a call whose hold a node calls closed. Unless the index agrees, it asks the ledger. */
   async #doubtClosure(): Promise<IndexedPayment | undefined> {
     const asking = this.#askIndex();
     const known = await asking.catch(() => undefined);
@@ -170,10 +204,25 @@ export class Capturer {
       return await this.#recall(asking);
     } catch (verdict) {
       const unseconded = !known || (verdict instanceof HoldClosedError && (verdict.status?.state ?? "open") === "open");
-      const hold = unseconded && (await this.#confirmedHold());
-      if (!hold) throw verdict;
-      return this.#take(hold);
+      if (unseconded && !this.#closed && this.#fence) await this.#probe();
+      if (!unseconded || this.#closed) throw verdict;
+      return this.#doubtNode();
     }
+  }
+
+  /** Sends a withdrawal, which takes nothing, and need not know the hold's payer. */
+  async #probe(): Promise<void> {
+    const own = accountOf(this.key);
+    await this.#send((now) => withRelease(this.#plain(own, "", now), this.step.hold, own, WITHDRAWAL)).catch(
+      (failure) => {
+        if (!safeToPayAfresh(failure)) throw failure;
+      },
+    );
+  }
+
+  /** Has the hold read again at another node, until each has had its turn. */
+  #doubtNode(): undefined {
+    if (++this.#doubts > this.client.suspectNode()) throw inDoubt();
   }
 
   /**
@@ -221,30 +270,50 @@ export class Capturer {
     const earlier = captureNamed(hold, this.step.reference);
     if (earlier) return this.#repeat(earlier);
     if (this.#no) throw this.#no;
-    const now = await this.client.time({ signal: this.signal });
     try {
-      return await this.client.pay(this.key, this.#terms(hold, now), this.#at(this.level));
+      return await this.#send((now) => this.#terms(hold, now));
     } catch (error) {
       const { why } = verdictOn(error);
-      if (error instanceof DeclinedError) error.unsettled = true; // Another call's attempt may be on its way.
-      if (error instanceof DeclinedError && ["hold_closed", "capture_mismatch"].includes(error.reason))
-        this.#leastSteps = Math.max(this.#leastSteps, hold.captures.length + 1);
-      else if (why === "declined" || why === "denied") this.#no = error as Error;
-      else if (why !== "expired") throw error;
-      else if (++this.#expiries === ATTEMPTS) throw ownAttemptExpired();
+      if (error instanceof DeclinedError) return this.#afterDecline(error, hold);
+      if (why === "denied") this.#no = error;
+      else if (why === "expired") this.#patience.bearExpiry();
+      else throw error;
       return undefined;
     }
+  }
+
+  #afterDecline(decline: DeclinedError, hold: Hold): undefined {
+    if (decline.reason === "overtaken") return void this.#patience.bearOvertaking(decline.receipt);
+    if (decline.reason === "hold_closed" || decline.reason === "capture_mismatch") {
+      this.#leastSteps = Math.max(this.#leastSteps, hold.captures.length + 1);
+      return this.#unproven ? this.#doubtNode() : undefined;
+    }
+    if (this.#fence) throw decline;
+    if (!firstFence(this.client.network)) this.#no = unfenced(decline); // Otherwise the chain has just switched.
+  }
+
+  /** Makes one attempt, and notes what its decline proves. */
+  async #send(termsAt: (now: number) => Purchase): Promise<ProvenReceipt> {
+    const { client, signal } = this;
+    if (this.#fence) await client.timekeeper.awaitProof(signal); // By too late a time, the attempt could outlast a fence.
+    const terms = termsAt(await client.time({ signal }));
+    return client.pay(this.key, terms, this.#at(this.level)).catch((error) => {
+      if (error instanceof DeclinedError) {
+        client.noteFinal(error.receipt.seq);
+        // Without a fence, it also answers a wrong payer.
+        this.#closed = error.reason === "hold_closed" && (this.#fence > 0 || !this.#unproven);
+      }
+      throw error;
+    });
   }
 
   /** Needs the index to agree wherever the ledger would accept a wrong capture that was built on a false record. */
   async #second({ held, parts }: Hold): Promise<void> {
     const paysAnyPart = parts.length > 0 && this.client.network.committee.protocol < OWN_PARTS_SINCE;
-    if (this.step.takes !== "all" && !(this.step.takes > 0n && paysAnyPart)) return;
+    if (!(this.step.takes === "all" && !this.#fence) && !(this.step.takes !== 0n && paysAnyPart)) return;
     const status = (await this.#askIndex().catch(() => undefined))?.payment.hold;
     if (status?.held === held && (status.parts ?? []).map(textOf).join() === parts.map(textOf).join()) return;
-    throw new KestrelError(
-      "nothing was taken, because only one node vouches for the hold's amount and parts: name a second node, or an index that has the hold",
-    );
+    throw inDoubt();
   }
 
   #checkPayee({ payee }: { payee: Hex }): void {
@@ -264,19 +333,25 @@ export class Capturer {
     return this.client.hold(this.step.hold, this.#at(level));
   }
 
+  #plain(payee: Hex, reference: string, now: number): Purchase {
+    const expiry = Math.ceil((now + lifetimeFor(this.key)) / 1000);
+    return {
+      chain_id: this.client.network.chainId,
+      payer: payee,
+      payee,
+      amount: "0",
+      reference,
+      expiry,
+      salt: randomSalt(),
+    };
+  }
+
   #terms(hold: Hold, now: number): Purchase {
     const { takes, keepOpen, reference, parts } = this.step;
     const amount = takes === "all" ? BigInt(hold.held) : takes;
-    const plain: Purchase = {
-      chain_id: this.client.network.chainId,
-      payer: hold.payee,
-      payee: hold.payee,
-      amount: `${amount}`,
-      reference: reference || (captureNamed(hold, hold.reference) ? "" : hold.reference),
-      expiry: Math.ceil((now + lifetimeFor(this.key)) / 1000),
-      salt: randomSalt(),
-    };
-    if (amount === 0n) return withRelease(plain, hold.id, hold.payer);
+    const name = reference || (captureNamed(hold, hold.reference) ? "" : hold.reference);
+    const plain: Purchase = { ...this.#plain(hold.payee, name, now), amount: `${amount}` };
+    if (amount === 0n) return withRelease(plain, hold.id, hold.payer, this.#fence);
     if (amount > BigInt(hold.held)) {
       throw new CaptureError("exceeds_hold", `only ${formatAmount(hold.held)} is left of the hold`);
     }
@@ -301,6 +376,8 @@ export class Capturer {
       keep_open: keepOpen,
       raised: parts.length,
       parts: [...unnamed, ...parts],
+      fence: this.#fence,
+      held: takes === "all" ? hold.held : "0",
     });
   }
 
@@ -321,6 +398,7 @@ export class Capturer {
     }
     return this.#recall().catch((failure) => {
       if (failure instanceof HoldClosedError && failure.status) throw differs;
+      if (this.#unproven) throw inDoubt();
       throw new CaptureError("captured_before", "this capture was made earlier, and the nodes have pruned its receipt");
     });
   }

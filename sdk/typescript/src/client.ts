@@ -19,6 +19,8 @@ import type {
   SubscribeParams,
 } from "./api.js";
 import { bytes32, millionths, toHex } from "./bytes.js";
+import { cancelRequest, checkFences, proveCancelled, withdraw } from "./cancel.js";
+import { WITHDRAWAL, readFence, requestFenceKey } from "./fence.js";
 import { type Capture, Capturer, type HoldChain, type Step, captureStep, releaseStep } from "./capture.js";
 import { Agreement, type Found, agreedRecords } from "./confirmed.js";
 import { endOf, lineage, takeSuccessor } from "./ending.js";
@@ -59,11 +61,12 @@ import {
 } from "./options.js";
 import { type CaseOrder, type Freezes, encodeCaseOrder, freezesKey, parseFreezes, signCase } from "./freeze.js";
 import { Parent, waitInLineage } from "./parent.js";
-import { parseParts } from "./parts.js";
+import { parseParts, sumOf } from "./parts.js";
 import { type Payout, type PayoutOptions, PayoutRun, type RowResult } from "./payout.js";
 import { replayRequest } from "./previous-release.js";
 import { verifyBalance } from "./proof.js";
 import {
+  marksRequest,
   LONGEST_LIFETIME_MS,
   SLOT_MS,
   PURCHASE_LIFETIME_MS,
@@ -75,7 +78,7 @@ import {
   savable,
 } from "./purchase.js";
 import { MAX_RECORD_KEYS, checkRecord, unprovenRecords } from "./records.js";
-import { Pursuit, seqPast } from "./pursuit.js";
+import { Pursuit } from "./pursuit.js";
 import { type SignedPurchase, checkSigned, lanesNear } from "./relay.js";
 import { type Refund, Refunder } from "./refund.js";
 import { REQUEST_LIFETIME_MS, type Sale, isGuarded, newRequest, plainTerms } from "./request-new.js";
@@ -83,6 +86,7 @@ import {
   type PayOptions,
   type RequestCalls,
   RequestPayment,
+  hasAttempts,
   isUnrecorded,
   nextAttempt,
   readPayOptions,
@@ -100,9 +104,10 @@ import { type RequestQuestion, Till } from "./till.js";
 import { Timekeeper } from "./timekeeper.js";
 import { BRIEFLY_MS, Tour } from "./tour.js";
 import { checkNodeUrl, redact } from "./url.js";
-import { abortable, within } from "./wait.js";
+import { abortable, withTimeout, within } from "./wait.js";
 
 const ACT_LIFETIME_MS = 3_600_000;
+const CANCELLATION_PATIENCE_MS = 20_000;
 
 export interface Config {
   /** Validators or read nodes, the nearest first. Put one from another region among the first few. */
@@ -317,14 +322,17 @@ export class Client {
    * For a request that lasts under a minute, the same payer gets the same purchase until this client has seen that
    * declined. For a longer one each call makes a new attempt, and once one is paid the others are declined.
    * For a reusable one, each is a new payment.
+   *
+   * Give it the result of `fenceFor`, and its decline rules out the payer's earlier attempts. Without that, it is
+   * declined as `overtaken` for 90 s after such a decline.
    */
-  purchaseFor(request: PaymentRequest, payer: string): Purchase {
+  purchaseFor(request: PaymentRequest, payer: string, fence = 0): Purchase {
     request = readRequest(request);
     if (this.#parentOf(request) && !request.since && !isReusable(request))
       return purchaseOf(request, parseAddress(payer));
     this.#checkChainOf(request);
     for (let retry = 0; ; retry++) {
-      const purchase = nextAttempt(request, parseAddress(payer), this.#timekeeper.now(), { retry });
+      const purchase = nextAttempt(request, parseAddress(payer), this.#timekeeper.now(), { retry, fence });
       if (!isGuarded(this.network, request) || !this.#nodes.declines.has(purchaseId(purchase))) return purchase;
     }
   }
@@ -394,26 +402,73 @@ export class Client {
    * has paid the request, it returns that receipt, and after a decline it tries again. It throws as `pay` does, or a
    * RequestPaidError. Each error speaks of the request, and not only of this call's attempt.
    *
-   * An attempt that an earlier call left undecided may still be on its way. So at a link, a no is thrown only after about
-   * 23 s, when all such have expired. If the signal aborts first, or a brief request takes a tip, a decline is `unsettled`.
+   * A decline is safe as soon as it is final, since it rules out the attempts that earlier calls left undecided.
+   * Before version 5 of the protocol nothing does, so the decline of a link or of a request with a tip is undecided.
    *
    * A reusable request is different: each call is a new payment. Save the purchase that `onAttempt` is given, and after
    * a crash or an UndecidedError give that to `pay`.
    */
   async payRequest(key: Signer, request: PaymentRequest, options: PayOptions = {}): Promise<RequestReceipt> {
+    return this.#payRequest(key, readRequest(request), options);
+  }
+
+  /**
+   * Calls off the attempts that earlier calls of `payRequest` have left undecided, and pays nothing. It ends as that does:
+   * with the receipt if the account has paid after all, and otherwise with a DeclinedError for `withdrawn`.
+   * The request stays open. It needs version 5 of the protocol. For a reusable request, use `cancelPurchase`.
+   */
+  async cancelPayment(key: Signer, request: PaymentRequest, options: LevelOptions = {}): Promise<RequestReceipt> {
+    const { level, signal } = checkMembers(options, LEVEL_OPTIONS);
     request = readRequest(request);
+    if (!hasAttempts(request))
+      throw new MalformedError("only the attempts at a request that is paid once can be called off together");
+    if (!this.#parentOf(request))
+      await checkFences(this, signal).catch((failure) => Promise.reject(new UndecidedError(NO_ID, failure)));
+    const extra = request.amount === "0" ? sumOf(parseParts(request.parts)) + 1n : 0n; // The least that makes an attempt.
+    return this.#payRequest(key, request, { level, signal, extra }, WITHDRAWAL);
+  }
+
+  /** Is `cancelPayment` for a use of a reusable request, which `onAttempt` was given. It ends as `pay` does. */
+  async cancelPurchase(key: Signer, purchase: Purchase, options: LevelOptions = {}): Promise<ProvenReceipt> {
+    const { signal } = checkMembers(options, LEVEL_OPTIONS);
+    if (!this.#parentOf(purchase)) await withdraw(this, key, purchase, signal);
+    return this.pay(key, purchase, options); // That can no longer pay it, and gets its decline proven.
+  }
+
+  /**
+   * Closes one of the key's account's requests, and returns the cancellation's receipt, which is at least locked. Nobody has
+   * then paid the request, and nobody can. The key needs the right to capture. It is safe to call again, and needs version 5.
+   * It throws a RequestPaidError if somebody was quicker, or a RequestExpiredError if there is nothing left to cancel.
+   */
+  async cancelRequest(key: Signer, request: PaymentRequest, options: LevelOptions = {}): Promise<ProvenReceipt> {
+    request = readRequest(request);
+    if (!this.#parentOf(request)) this.#checkChainOf(request);
+    return cancelRequest(this, key, request, checkMembers(options, LEVEL_OPTIONS));
+  }
+
+  /** Returns the fence that a payer's next attempt at a request should name, for `purchaseFor` and `purchaseOf`. */
+  async fenceFor(request: PaymentRequest, payer: string, options: Options = {}): Promise<number> {
+    request = readRequest(request);
+    return marksRequest(request.salt)
+      ? readFence(this, requestFenceKey(request, parseAddress(payer)), options.signal)
+      : 0;
+  }
+
+  async #payRequest(
+    key: Signer,
+    request: PaymentRequest,
+    options: PayOptions,
+    fence?: number,
+  ): Promise<RequestReceipt> {
     const calls: RequestCalls = {
       pursue: (purchase) => this.#paying(key, purchase, options.signal),
       ask: (question) => this.#awaitRequest(question, options.signal),
       now: () => this.#timekeeper.now(),
       timekeeper: this.#timekeeper,
-      seqPast: (expiry, sealed) => {
-        const tour = new Tour(this.#nodes, options.signal);
-        return tour.read((link) => seqPast(tour, link, 2 * expiry - 1, sealed));
-      },
+      noteFinal: (seq) => this.#seen.note("final", seq, true),
       nodes: this.#nodes,
     };
-    const payment = new RequestPayment(this, calls, key, request, options);
+    const payment = new RequestPayment(this, calls, key, request, options, fence);
     if (this.#parentOf(request) && !isReusable(request)) return payment.run();
     this.#checkChainOf(request);
     const receipt = await payment.run();
@@ -541,12 +596,21 @@ export class Client {
       pay: this.#pay.bind(this),
       wait: (id, options) => this.#wait(id, options, "ask those in reach"),
       hold: this.hold.bind(this),
-      confirmedHold: async (id) => {
-        const {
-          records: [record],
-          proof,
-        } = await this.#confirmedRecord(holdKey(id), stop.signal);
-        return record && { ...readHold(record), unseconded: !proof && this.#nodes.hasOneNode };
+      records: this.records.bind(this),
+      finalHold: async (id) => {
+        const [key, signal] = [holdKey(id), stop.signal];
+        this.#seen.note("final", this.#seen.latest("locked"));
+        const found = await this.provenRecord(key, { signal }).catch((failure) => {
+          if (failure instanceof NoRecordError) return undefined;
+          return isForbidden(failure) ? this.records([key], { signal }) : Promise.reject(failure);
+        });
+        return found?.records[0] && { ...readHold(found.records[0]), unproven: !found.proof };
+      },
+      timekeeper: this.#timekeeper,
+      noteFinal: (seq) => this.#seen.note("final", seq, true),
+      suspectNode: () => {
+        this.#nodes.advisor.suspect(new Tour(this.#nodes, undefined).node, performance.now());
+        return this.#nodes.count;
       },
       finalSeq: () => this.#seen.latest("final"),
       sealHold: async (id) => {
@@ -614,7 +678,23 @@ export class Client {
       question.openAt === undefined ? undefined : Math.max(question.openAt, this.#seen.latestProven("locked"));
     const recorded = () => recordedPayment(this, request, signal);
     const unrecorded = (seq: number) => isUnrecorded(this, request, seq, signal).catch(() => false);
-    const receipt = await new Till(new Tour(this.#nodes, signal), { ...question, openAt }, recorded, unrecorded)
+    const cancelled = (id: Hex) =>
+      withTimeout(CANCELLATION_PATIENCE_MS, signal, (signal) =>
+        proveCancelled(request, level, {
+          receipt: (level) => this.#wait(id, { level, signal }, "ask those in reach"),
+          record: async (key) => {
+            const { as_of } = await this.provenRecord(key, { signal });
+            if (level === "sealed") await awaitSeal(new Tour(this.#nodes, signal), as_of);
+          },
+        }),
+      );
+    const receipt = await new Till(
+      new Tour(this.#nodes, signal),
+      { ...question, openAt },
+      recorded,
+      unrecorded,
+      cancelled,
+    )
       .wait()
       .catch((failure) => {
         if (!(replay && isPlain(request) && failure instanceof RpcError && failure.reason === "no_method"))

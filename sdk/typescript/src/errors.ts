@@ -186,11 +186,6 @@ export class HoldClosedError extends KestrelError {
 export class DeclinedError extends KestrelError {
   override name = "DeclinedError";
   readonly reason: Reason;
-  /**
-   * This was one attempt at a request or a capture, and another that an earlier call left undecided could still pay that.
-   * The payer may try the request again, but should not pay in another way yet.
-   */
-  unsettled = false;
 
   constructor(readonly receipt: ProvenReceipt) {
     super(`${receipt.act ? "act" : "purchase"} ${receipt.id} was declined: ${explainReason(receipt.reason!)}`);
@@ -269,6 +264,17 @@ export class RequestExpiredError extends KestrelError {
   constructor(readonly lost = false) {
     super(`the request expired unpaid${lost ? ", or its payment was lost when its chain ended" : ""}`);
   }
+}
+
+/** A request's payee has cancelled it before anybody paid. That is proven. */
+export class RequestCancelledError extends RequestExpiredError {
+  override name = "RequestCancelledError";
+  override message = "the shop has cancelled the request, and nobody has paid it";
+}
+
+/** The chain has not yet switched to the version of the protocol that a call needs. Nothing was sent. */
+export class OldProtocolError extends KestrelError {
+  override name = "OldProtocolError";
 }
 
 /** Stands where no one purchase's id speaks for a request. */

@@ -83,7 +83,14 @@ export type RequestStatus =
       as_of: IndexAsOf;
     }
   /** An open request may still be paid, so make no other for its order. Nobody paid an expired one, and nobody can. */
-  | { state: "open" | "expired"; payment?: undefined; refunded?: undefined; extra?: undefined; as_of: IndexAsOf };
+  | {
+      state: "open" | "expired";
+      /** It has expired early, because its payee has cancelled it. */ cancelled?: true;
+      payment?: undefined;
+      refunded?: undefined;
+      extra?: undefined;
+      as_of: IndexAsOf;
+    };
 
 /** What has become of a hold. `held`, `captured` and `released` add up to its `amount`. */
 export interface HoldStatus {
@@ -216,6 +223,8 @@ export interface RequestEnd {
   id: Hex;
   uri: string;
   request: PaymentRequest;
+  /** It has expired early, because its payee has cancelled it. */
+  cancelled?: true;
 }
 
 /**

@@ -18,6 +18,7 @@ export type * from "./books.js";
 export type * from "./index-api.js";
 export { Index } from "./index-client.js";
 export { isForbidden, newLogin } from "./login.js";
+export { NO_FENCE, WITHDRAWAL } from "./fence.js";
 export { Key } from "./key.js";
 export { ALL_RIGHTS, type Grant, type Right, mandate } from "./grant.js";
 export type { AccountKey, Keyring } from "./keyring.js";

@@ -3,7 +3,14 @@
 import type { Amount, AsOf, Hex, ProvenReceipt, Purchase, Records } from "./api.js";
 import { toHex } from "./bytes.js";
 import { ownAttemptExpired } from "./declines.js";
-import { DeclinedError, DeniedError, ExpiredError, MalformedError, NoSuchKeyError } from "./errors.js";
+import {
+  DeclinedError,
+  DeniedError,
+  ExpiredError,
+  MalformedError,
+  NoSuchKeyError,
+  OldProtocolError,
+} from "./errors.js";
 import { ALL_RIGHTS, type Grant, checkBound, encodeGrant } from "./grant.js";
 import {
   type AccountKey,
@@ -16,7 +23,7 @@ import {
   readKeyring,
   readSponsors,
 } from "./keyring.js";
-import { type KeyChange, keyChangeDetails } from "./kind-keys.js";
+import { type Guardian, type KeyChange, keyChangeDetails, keyTag } from "./kind-keys.js";
 import { parseAddress } from "./money.js";
 import { LEVEL_OPTIONS, type LevelOptions, type Options, checkMembers } from "./options.js";
 import { lifetimeFor, randomSalt } from "./purchase.js";
@@ -27,6 +34,8 @@ import { sleep } from "./wait.js";
 const LOCK_POLL_MS = 50;
 
 const MAX_DELAY_DAYS = 366;
+const MOST_KEPT = 65;
+const KEEPS_ONLY_SINCE = 5;
 
 /** `keys` includes the first key, unless that has been revoked, and may include expired ones. */
 export interface AccountKeys extends Keyring {
@@ -118,6 +127,29 @@ export class Keys {
     throw new NoSuchKeyError();
   }
 
+  /**
+   * Removes all that a thief may have added to the owner's account, in one change that no other can fend off. It keeps the
+   * owner key that signs, those of the `keys` whose grants are still as given, and the `guardian` if that is still the
+   * account's. It cancels any pending recovery or change of guardian. Take the keys from `list`, and check their grants first.
+   * While the account is stopped, a guardian that is not kept goes only after its delay. It needs version 5 of the protocol.
+   */
+  async keepOnly(
+    owner: Signer,
+    kept: { keys?: readonly AccountKey[]; guardian?: Guardian },
+    options: LevelOptions = {},
+  ): Promise<ProvenReceipt> {
+    const { signal } = checkMembers(options, LEVEL_OPTIONS);
+    const { keys = [], guardian } = checkMembers(kept, { keys: 1, guardian: 1 });
+    if (!Array.isArray(keys) || keys.length > MOST_KEPT || keys.some((key) => !key?.rights))
+      throw new MalformedError(`keys is a list of at most ${MOST_KEPT} keys with their grants, as \`list\` gives them`);
+    const keep = keys.map(({ key, spent, since, ...grant }) => keyTag(parseAddress(key), grant));
+    await this.#chain.time({ signal }); // Its answer also tells of a switch.
+    if (this.#chain.network.committees.at(-1)!.protocol < KEEPS_ONLY_SINCE)
+      throw new OldProtocolError("before version 5 of the protocol, revoke each key by itself");
+    const named = guardian && { ...guardian, account: parseAddress(guardian.account) };
+    return this.#change(owner, accountOf(owner), { action: "keep_only_keys", keep, guardian: named }, options);
+  }
+
   /** Names the owner's guardian, or with null removes it. While the account is stopped, that waits for the old guardian's delay. */
   async setGuardian(
     owner: Signer,
@@ -199,7 +231,9 @@ export class Keys {
     const removesGuardian = change.action === "set_guardian" && !change.guardian;
     for (let before: AccountKeys | undefined, denial: unknown; ;) {
       const account = parseAddress(target);
-      let keys = change.action === "revoke_key" ? undefined : await this.#latest(signer, account, signal);
+      let keys = ["revoke_key", "keep_only_keys"].includes(change.action)
+        ? undefined
+        : await this.#latest(signer, account, signal);
       if (keys && !protects && !removesGuardian) keys = await this.#onceLocked(signer, keys, signal);
       if (before && keys && !protects && !onlyAddsOthers(before, keys, change.key) && !isInForce(change, keys))
         throw denial;

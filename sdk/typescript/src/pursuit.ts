@@ -62,10 +62,6 @@ interface Shown {
 export class Pursuit {
   /** How far the node had got that last denied the purchase, or called it expired. */
   refusedAt = 0;
-  /** How long the first signature took. */
-  signingMs = 0;
-  /** Nothing is sent before this reading of the monotonic clock. */
-  notBefore = 0;
   /** The acceptance that is still to be judged, if any. */
   #sent: Acceptance | undefined;
   /** The level of the receipt that stands, if any. */
@@ -321,14 +317,11 @@ export class Pursuit {
     if (lane === this.#leftLane) lane = link.network.laneFrom(lane, 1); // Two read nodes may have the same nearest lane.
     this.tour.signal?.throwIfAborted(); // Nobody is asked to consent to what has been cancelled.
     let payment: Hex | undefined;
-    const asked = performance.now();
     backlog.reserved++;
     try {
       payment = Array.isArray(key)
         ? key[this.#relayed++ % key.length]
         : await abortable(signPaymentAsync(purchase, key, lane, undefined, this.tour.signal), this.tour.signal);
-      if (this.#lane === undefined) this.signingMs = performance.now() - asked;
-      if (this.notBefore > performance.now()) await sleep(this.notBefore - performance.now(), this.tour.signal);
     } catch (failure) {
       if (!(failure instanceof SignerError) || this.#lane === undefined) throw failure;
       this.#tooLate = true; // An earlier send may have got in. Finality will tell.
@@ -461,7 +454,7 @@ export class Pursuit {
 }
 
 /** Has the node prove a final block that has reached a slot, and perhaps a sealed one too. Returns the final one's seq. */
-export async function seqPast(tour: Tour, link: Link, slot: number, sealed: boolean): Promise<number> {
+async function seqPast(tour: Tour, link: Link, slot: number, sealed: boolean): Promise<number> {
   const { anchor } = await tour.followUp<Block>(link, "kestrel_block", {});
   const { header, level } = verifyAnchor(link.network, anchor ?? { headers: [] });
   if (level !== "final" || header.slot < slot) throw new ProofError("no final block is past the purchase's expiry");

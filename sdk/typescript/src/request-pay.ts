@@ -26,6 +26,7 @@ import {
   RpcError,
   UndecidedError,
 } from "./errors.js";
+import { Patience, WITHDRAWAL, firstFence, readFence, requestFenceKey, unfenced } from "./fence.js";
 import { checkLevel, rank } from "./level.js";
 import type { Nodes } from "./nodes.js";
 import { LEVEL_OPTIONS, type LevelOptions, checkMembers } from "./options.js";
@@ -48,7 +49,6 @@ import { type Signer, accountOf } from "./signer.js";
 import { type RequestQuestion, StillOpen } from "./till.js";
 import type { Timekeeper } from "./timekeeper.js";
 import { safeToPayAfresh, verdictOn } from "./verdict.js";
-import { sleep } from "./wait.js";
 
 export interface PayOptions extends LevelOptions {
   /** Is added to the amount of an open request: a tip, or all that is paid if the request names no amount. */
@@ -63,18 +63,6 @@ export interface PayOptions extends LevelOptions {
 
 /** How far a shop's idea of the chain's time may be ahead of a wallet's. */
 const CLOCK_TOLERANCE_MS = 10_000;
-/**
- * The longest that an attempt at a link lives once it is sent. It leaves a person time to sign,
- * and lets a call outwait all earlier attempts within the usual timeout of 30 s.
- */
-const LINK_ATTEMPT_LIFETIME_MS = 20_000;
-/** This is a little less, because a proven time is always old, and the attempt would have to wait for that. */
-const LINK_PROMPT_MS = LINK_ATTEMPT_LIFETIME_MS - SLOT_MS;
-const LONGEST_PROMPT_MS = 55_000;
-/** How far two clients' ideas of the chain's time may differ. */
-const CLOCK_ERROR_MS = 1000;
-/** Spares a first attempt a wait. Its expiry is rounded up to a second, as is the one that a later call outwaits. */
-const LINK_LEEWAY_MS = 1000 + CLOCK_ERROR_MS / 2;
 const REQUEST_TABLE = 4;
 
 const keyOf = (request: PaymentRequest) => recordKey(REQUEST_TABLE, bytes32(requestId(request)));
@@ -137,7 +125,7 @@ export async function isUnrecorded(
 }
 
 /** Whether one payer's purchases with different ids may pay the request, so that none of them speaks for it. */
-const hasAttempts = (request: PaymentRequest): boolean => marksRequest(request.salt) && !isReusable(request);
+export const hasAttempts = (request: PaymentRequest): boolean => marksRequest(request.salt) && !isReusable(request);
 
 /** Names the attempt only if its fate is that of the payment. */
 export function undecidedAttempt(request: PaymentRequest, failure: UndecidedError): UndecidedError {
@@ -152,19 +140,28 @@ export interface RequestCalls {
   ask(question: RequestQuestion): Promise<RequestReceipt>;
   now(): number;
   timekeeper: Pick<Timekeeper, "beginProof" | "awaitProof">;
-  /** Returns the seq of a final block that is past an expiry. */
-  seqPast(expiry: number, sealed: boolean): Promise<number>;
-  nodes: Pick<Nodes, "advisor" | "ahead" | "clock" | "patienceMs" | "checkProtocol">;
+  noteFinal(seq: number): void;
+  nodes: Pick<Nodes, "advisor" | "ahead" | "logins" | "patienceMs" | "checkProtocol">;
 }
 
-/** One call of `payRequest`. */
+/**
+ * One call of `payRequest` or `cancelPayment`.
+ *
+ * Every call begins a brief request with the same attempt, which names no fence and so is a plain purchase. All other
+ * attempts are the call's own, and name one. On a chain without fences, every call counts its retries alike instead.
+ */
 export class RequestPayment {
   readonly #level: Level;
   readonly #payer: Hex;
   readonly #extra: bigint;
-  readonly #calledAt = performance.now();
-  /** What a link's attempt gets beyond the usual, once the signer has been too slow. */
-  #moreMs = 0;
+  readonly #patience: Patience;
+  /** The device's time, and the chain's at the first attempt. */
+  readonly #calledAt = Date.now();
+  #began = 0;
+  /** The next attempt's number, if it names no fence. */
+  #retry = 0;
+  /** The seq of a decline that said nothing of the request, if that has not been asked about since. */
+  #skipped = 0;
 
   constructor(
     private readonly client: ClientCalls,
@@ -172,126 +169,158 @@ export class RequestPayment {
     private readonly key: Signer,
     private readonly request: PaymentRequest,
     private readonly options: PayOptions,
+    /** What the next attempt names. */
+    private fence = 0,
   ) {
     ({ level: this.#level, extra: this.#extra } = readPayOptions(options));
     this.#payer = accountOf(key);
+    this.#patience = new Patience(calls.noteFinal);
   }
 
   async run(): Promise<RequestReceipt> {
     const { client, request } = this;
-    return (request.chain_id === client.network.chainId ? this.#pay(0) : this.#inEndedChain()).catch((failure) => {
+    return (request.chain_id === client.network.chainId ? this.#pay() : this.#inEndedChain()).catch((failure) => {
       throw failure instanceof UndecidedError ? undecidedAttempt(request, failure) : failure;
     });
   }
 
-  /** Makes one attempt. It passes a no on only once the verdict on the request agrees. `skipped` is the seq of an earlier call's decline. */
-  async #pay(retry: number, callBegan?: number, skipped?: number): Promise<RequestReceipt> {
-    const { client, calls, request } = this;
-    const lifetimeMs = Math.min(lifetimeFor(this.key), request.since ? LINK_PROMPT_MS : Infinity) + this.#moreMs;
-    const attemptAt = (now: number) =>
-      nextAttempt(request, this.#payer, now, { extra: this.#extra, retry }, lifetimeMs);
-    const now = await client.time({ signal: this.options.signal });
-    const began = callBegan ?? now;
-    let purchase = attemptAt(now);
-    if (request.since) {
-      void calls.timekeeper.beginProof();
-      const paid = await this.#verdictSoFar(purchase, 0); // Asking first spares the payer a signature and a decline.
-      if (paid) return paid;
-      await calls.timekeeper.awaitProof(this.options.signal).catch((failure) => {
-        throw new UndecidedError(purchaseId(purchase), failure);
-      });
-      purchase = attemptAt(calls.now());
+  get #firstFence(): number {
+    return firstFence(this.client.network);
+  }
+
+  async #pay(): Promise<RequestReceipt> {
+    const { request } = this;
+    this.#began = await this.client.time({ signal: this.options.signal });
+    const first = this.#nextAttempt();
+    if (request.since || isReusable(request) || (request.open && !this.calls.nodes.ahead))
+      this.fence ||= this.#firstFence;
+    // Looking first costs a round trip, and may spare a prompt and a decline.
+    for (
+      let looks = !!request.since || (this.fence > 0 && mayPrompt(this.key));
+      ;
+      looks = this.fence > 0 || !!request.since
+    ) {
+      const receipt = (looks ? await this.#look(first) : undefined) ?? (await this.#attempt());
+      if (receipt) return receipt;
     }
-    const pursuit = calls.pursue(purchase);
-    // Any later call must outwait a link's attempt, even if a node has told too late a time.
-    const longestMs = LINK_ATTEMPT_LIFETIME_MS + (this.#moreMs ? 0 : LINK_LEEWAY_MS);
-    const mostLeftMs = () => purchase.expiry * 1000 - calls.now() + calls.nodes.clock.leadMs();
-    if (request.since) pursuit.notBefore = performance.now() + mostLeftMs() - longestMs;
-    const earlier = await this.#lookUp(pursuit, retry);
-    if (earlier?.outcome === "declined" && earlier.reason !== "already_paid" && earlier.level !== "provisional")
-      return this.#pay(retry + 1, began, earlier.seq);
-    if (skipped && !earlier) {
-      const paid = await this.#verdictSoFar(purchase, skipped);
-      if (paid) return paid;
-    }
+  }
+
+  #nextAttempt(): Purchase {
+    // With a random retry, nobody can have foreseen the fence that its decline puts up.
+    const attempt = { extra: this.#extra, retry: this.fence ? newRetry() : this.#retry, fence: this.fence };
+    return nextAttempt(this.request, this.#payer, this.calls.now(), attempt, lifetimeFor(this.key));
+  }
+
+  /** Gives nothing if an attempt is called for, once that is ready to be made. */
+  async #look(latest: Purchase): Promise<RequestReceipt | undefined> {
+    const [{ request, calls }, { signal }, skipped] = [this, this.options, this.#skipped];
+    const fence = this.fence && this.fence !== WITHDRAWAL ? this.#readFence() : this.fence;
+    this.#skipped = 0;
+    if (request.since) void calls.timekeeper.beginProof();
+    const paid = isReusable(request) ? undefined : await this.#verdictSoFar(latest, skipped);
+    if (paid) return paid;
+    this.fence = await fence;
+    // By too late a time, the attempt could outlast a fence.
+    if (request.since)
+      await calls.timekeeper.awaitProof(signal).catch((failure) => Promise.reject(new UndecidedError(NO_ID, failure)));
+    return undefined;
+  }
+
+  /** Logs in only once that is known to be worth a prompt. Only a printed code's fence can need it. */
+  #readFence(): Promise<number> {
+    const read = () => readFence(this.client, requestFenceKey(this.request, this.#payer), this.options.signal);
+    const logsIn = isReusable(this.request) && this.#patience.overtaken > 0;
+    return logsIn ? this.calls.nodes.logins.during(this.key, this.#payer, read) : read();
+  }
+
+  /** Leaves a decline behind that says nothing of the request. */
+  #moveOn(decline: ProvenReceipt): undefined {
+    [this.fence, this.#retry, this.#skipped] = [this.#firstFence, this.#retry + 1, decline.seq];
+  }
+
+  /** Gives nothing if only another attempt can decide. */
+  async #attempt(): Promise<RequestReceipt | undefined> {
+    const purchase = this.#nextAttempt();
+    const pursuit = this.calls.pursue(purchase);
+    const earlier = await this.#lookUp(pursuit);
+    const closes = earlier?.reason === "already_paid" || earlier?.reason === "request_cancelled";
+    if (earlier?.outcome === "declined" && !closes && earlier.level !== "provisional") return this.#moveOn(earlier);
+    const paid = this.#skipped && !earlier && (await this.#verdictSoFar(purchase, this.#skipped));
+    if (paid) return paid;
+    this.#skipped = 0;
     this.options.onAttempt?.(purchase);
     try {
       return await this.#follow(pursuit);
     } catch (no) {
-      if (!hasAttempts(request) || !verdictOn(no).why) throw no;
-      const decline = no instanceof DeclinedError ? no.receipt : undefined;
-      if (decline?.reason === "already_paid") return this.#verdict(purchase);
-      const paid = await this.#verdictSoFar(purchase, decline?.seq ?? pursuit.refusedAt).catch((failure) => {
-        throw this.#confirms(failure, no) ? no : failure;
-      });
+      if (no instanceof DeclinedError && marksRequest(this.request.salt))
+        return this.#afterDecline(purchase, no, pursuit.accepted);
+      if (!hasAttempts(this.request) || !verdictOn(no).why) throw no;
+      // Neither an expiry nor a denial rules out another call's attempt. All those at a brief request expire together.
+      const paid = await this.#verdictBeside(no, purchase, pursuit.refusedAt);
       if (paid) return paid;
-      const ofEarlierCall =
-        decline &&
-        !request.since && // At a link, no two calls share an attempt.
-        (decline.time + SLOT_MS <= began || (!pursuit.accepted && (retry === 0 || decline.time <= began + SLOT_MS)));
-      if (ofEarlierCall) await calls.nodes.checkProtocol();
-      // Every call counts alike, and so takes up any attempt that another has left undecided.
-      if (ofEarlierCall && isGuarded(client.network, request)) return this.#pay(retry + 1, began);
-      if (no instanceof DeniedError) throw no;
-      if (!decline && request.since && !this.#moreMs && pursuit.signingMs > LINK_PROMPT_MS - 1000) {
-        this.#moreMs = Math.min(pursuit.signingMs + PURCHASE_LIFETIME_MS, LONGEST_PROMPT_MS) - LINK_PROMPT_MS;
-        return this.#pay(0, began);
-      }
-      return this.#settle(purchase, no, began);
+      if (no instanceof DeniedError || !this.request.since) throw no;
+      return void this.#patience.bearExpiry();
     }
+  }
+
+  /** Says what an attempt's final decline means for the request. */
+  async #afterDecline(purchase: Purchase, no: DeclinedError, accepted: boolean): Promise<RequestReceipt | undefined> {
+    const [{ request }, decline] = [this, no.receipt];
+    if (no.reason === "already_paid") return this.#verdict(purchase);
+    if (no.reason === "request_cancelled") throw no;
+    if (no.reason === "overtaken") {
+      this.#patience.bearOvertaking(decline);
+      return this.#moveOn(decline);
+    }
+    let alone = true;
+    if (!this.fence && !isReusable(request)) {
+      const paid = await this.#verdictBeside(no, purchase, decline.seq);
+      if (paid) return paid;
+      // At a brief request for a fixed amount, there is no other attempt until this one has been declined.
+      alone = !request.since && !request.open && (this.#retry === 0 || !this.#firstFence);
+      const earlier = !request.since && this.#isEarlier(decline, accepted);
+      if (earlier) await this.calls.nodes.checkProtocol();
+      if ((earlier && isGuarded(this.client.network, request)) || (!alone && this.#firstFence))
+        return this.#moveOn(decline);
+    }
+    this.options.onDeclined?.(decline);
+    throw alone ? no : unfenced(no);
+  }
+
+  /**
+   * Whether a decline is that of an earlier call. No lane accepts a purchase that is settled already. A node could
+   * deny both, so where a mistake costs only one more attempt, the device's clock is heard too.
+   */
+  #isEarlier({ time }: ProvenReceipt, accepted: boolean): boolean {
+    const began = Math.max(this.#began, this.#firstFence ? this.#calledAt - SLOT_MS : 0);
+    return time + SLOT_MS <= began || (!accepted && (this.#retry === 0 || time <= began + SLOT_MS));
   }
 
   /** Looks for an earlier call's receipt. That is only worth a round trip if signing may prompt a person, or such a call is known of. */
-  async #lookUp(pursuit: Pursuit, retry: number): Promise<ProvenReceipt | undefined> {
+  async #lookUp(pursuit: Pursuit): Promise<ProvenReceipt | undefined> {
     const [{ request }, { advisor, ahead, patienceMs }] = [this, this.calls.nodes];
-    if (!isGuarded(this.client.network, request) || request.since || isReusable(request)) return undefined;
-    if (retry > 0) return pursuit.lookUp(patienceMs);
+    if (this.fence || !isGuarded(this.client.network, request) || request.since || isReusable(request))
+      return undefined;
+    if (this.#retry > 0) return pursuit.lookUp(patienceMs);
     return mayPrompt(this.key) && !ahead ? pursuit.lookUp(2 * advisor.usualLimit("acceptance")) : undefined;
   }
 
-  /** Says what an attempt's no means for an open request. Only a brief one with a fixed amount has no attempts but those that the call has taken up. */
-  async #settle(latest: Purchase, no: unknown, began: number): Promise<RequestReceipt> {
-    const decline = no instanceof DeclinedError ? no : undefined;
-    if (decline) this.options.onDeclined?.(decline.receipt);
-    if (!this.request.since) {
-      if (decline) decline.unsettled = !!this.request.open;
-      throw no;
-    }
-    const expiry = Math.ceil((began + LINK_ATTEMPT_LIFETIME_MS + CLOCK_ERROR_MS) / 1000);
-    const paid = await this.#outwait(latest, expiry).catch((failure) => {
-      if (decline && failure instanceof UndecidedError && this.options.signal?.aborted) decline.unsettled = true;
-      else if (!(failure instanceof ExpiredError)) throw failure;
+  /** Is `#verdictSoFar`, but throws an attempt's no in place of a verdict that only agrees with it. */
+  async #verdictBeside(no: unknown, latest: Purchase, seq: number): Promise<RequestReceipt | undefined> {
+    return this.#verdictSoFar(latest, seq).catch((failure) => {
+      const cause = failure instanceof UndecidedError && failure.cause;
+      // Before version 3 a payer has only one attempt.
+      const unguarded =
+        cause instanceof RpcError && cause.reason === "no_method" && !isGuarded(this.client.network, this.request);
+      throw unguarded || (failure instanceof ExpiredError && safeToPayAfresh(no)) ? no : failure;
     });
-    if (paid) return paid;
-    throw no;
-  }
-
-  /** Is `#verdictSoFar`, once the request has a verdict or no purchase with the expiry can execute. */
-  async #outwait(latest: Purchase, expiry: number): Promise<RequestReceipt | undefined> {
-    for (let seq: number | undefined; seq === undefined;) {
-      await sleep(1000, this.options.signal).catch(() => {}); // The verdict reports that.
-      // A node may have told too early a time, so the device's clock must agree.
-      const waited = performance.now() - this.#calledAt > LINK_ATTEMPT_LIFETIME_MS + LINK_LEEWAY_MS + SLOT_MS;
-      if (waited && this.calls.now() > expiry * 1000 + SLOT_MS)
-        seq = await this.calls.seqPast(expiry, this.#level === "sealed").catch(() => undefined);
-      const paid = await this.#verdictSoFar(latest, seq ?? 0, seq !== undefined);
-      if (paid) return paid;
-    }
-    return undefined;
-  }
-
-  /** Whether a verdict's failure leaves an attempt's no standing. Before version 3 a payer has only one attempt. */
-  #confirms(failure: unknown, no: unknown): boolean {
-    if (failure instanceof ExpiredError) return !(no instanceof DeniedError);
-    const cause = failure instanceof UndecidedError && failure.cause;
-    return cause instanceof RpcError && cause.reason === "no_method" && !isGuarded(this.client.network, this.request);
   }
 
   /** Sends nothing, and tells what the successor has kept. */
   async #inEndedChain(): Promise<RequestReceipt> {
     const { request, options } = this;
     const first = purchaseOf(request, this.#payer, { extra: this.#extra, expiry: request.expiry });
-    if (!isPlain(request)) return this.#verdict(first);
+    if (!isPlain(request) || this.fence === WITHDRAWAL) return this.#verdict(first);
     try {
       const receipt = await this.client.pay(this.key, first, { level: this.#level, signal: options.signal });
       options.onProgress?.(receipt);
@@ -312,17 +341,17 @@ export class RequestPayment {
   }
 
   /** Is `#verdict`, but gives nothing if the request is still open at a node that has reached the seq. */
-  async #verdictSoFar(latest: Purchase, seq: number, seconded = false): Promise<RequestReceipt | undefined> {
+  async #verdictSoFar(latest: Purchase, seq: number): Promise<RequestReceipt | undefined> {
     const over = this.calls.now() >= this.request.expiry * 1000;
-    return this.#verdict(latest, over ? undefined : seq, seconded).catch((failure) =>
+    return this.#verdict(latest, over ? undefined : seq).catch((failure) =>
       failure instanceof StillOpen ? undefined : Promise.reject(failure),
     );
   }
 
   /** Says what the request's state means for this payer. Without `openAt` it waits until that is paid or expired. */
-  async #verdict(latest: Purchase, openAt?: number, seconded = false): Promise<RequestReceipt> {
+  async #verdict(latest: Purchase, openAt?: number): Promise<RequestReceipt> {
     const [id, level] = [purchaseId(latest), this.#level === "provisional" ? "locked" : this.#level] as const;
-    const receipt = await this.calls.ask({ request: this.request, level, openAt, seconded }).catch((failure) => {
+    const receipt = await this.calls.ask({ request: this.request, level, openAt }).catch((failure) => {
       if (failure instanceof RequestExpiredError) throw failure.lost ? new LostError(id) : new ExpiredError(id);
       throw failure instanceof StillOpen ? failure : new UndecidedError(id, failure);
     });

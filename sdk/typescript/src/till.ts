@@ -1,7 +1,14 @@
 // Finding out whether anybody paid a request. The shop does not know the payer, so it asks by the request's terms.
 
 import type { Hex, Level, Payment, PaymentRequest, ProvenReceipt, RecordedReceipt, RequestReceipt } from "./api.js";
-import { KestrelError, ProofError, RequestExpiredError, RpcError, StaleError } from "./errors.js";
+import {
+  KestrelError,
+  ProofError,
+  RequestCancelledError,
+  RequestExpiredError,
+  RpcError,
+  StaleError,
+} from "./errors.js";
 import { type Link, isLeftBehind } from "./nodes.js";
 import { LONGEST_LIFETIME_MS } from "./purchase.js";
 import { checkReceipt } from "./pursuit.js";
@@ -27,8 +34,6 @@ export interface RequestQuestion {
   onDeclined?: (receipt: ProvenReceipt) => void;
   /** Ends the wait with StillOpen once a current node that has reached this seq knows of no payment. */
   openAt?: number;
-  /** StillOpen takes the word of two nodes, as an expiry does. */
-  seconded?: boolean;
   /** Allows reading the payee's payments instead, if no node in reach can look a plain request up. */
   replay?: boolean;
 }
@@ -50,6 +55,8 @@ export class Till {
     private readonly recorded: () => Promise<RecordedReceipt>,
     /** Tells that a brief request is open without its history. */
     private readonly unrecorded: (seq: number) => Promise<boolean>,
+    /** Throws a RequestCancelledError if the cancellation with this id is proven. */
+    private readonly cancelled: (id: Hex) => Promise<never>,
   ) {}
 
   async wait(): Promise<RequestReceipt> {
@@ -89,6 +96,8 @@ export class Till {
     const link = await this.tour.link();
     const answer = await this.tour.call<Payment>(link, "kestrel_request", question, timeout_ms);
     if (answer.state === "expired" && level === "sealed") await askSeal(this.tour, link, 0, 2 * request.expiry - 1);
+    // A payer is left to its attempt, whose decline is proven anyway.
+    if (answer.state === "cancelled") throw openAt === undefined ? await this.cancelled(answer.id) : new StillOpen();
     const receipt = this.#judge(link, answer);
     this.tour.absence.clear();
     this.tour.served();
@@ -129,8 +138,8 @@ export class Till {
   async #setBack(failure: unknown): Promise<RecordedReceipt | undefined> {
     const [{ tour }, { since, expiry }] = [this, this.question.request];
     if (failure instanceof Moved) return void (tour.node = failure.node);
-    if (failure instanceof StillOpen && !this.question.seconded) throw tour.nodes.stop ?? failure;
-    if (failure instanceof RequestExpiredError || failure instanceof StillOpen) return this.#doubt(failure);
+    if (failure instanceof StillOpen || failure instanceof RequestCancelledError) throw tour.nodes.stop ?? failure;
+    if (failure instanceof RequestExpiredError) return this.#doubt(failure);
     const pruned = failure instanceof RpcError && failure.reason === "pruned";
     if (since && pruned) {
       const proven = await this.recorded().catch(() => undefined); // Another node may have the block.

@@ -1,7 +1,8 @@
 // What a client may conclude about a payment. It is Go's internal/verdict, and both play that package's cases.txt.
 
 import type { Level } from "./api.js";
-import { DeclinedError, DeniedError, ExpiredError, RequestPaidError } from "./errors.js";
+import { DeclinedError, DeniedError, ExpiredError, RequestPaidError, UndecidedError } from "./errors.js";
+import { UnfencedDecline } from "./fence.js";
 import { rank } from "./level.js";
 
 /** What a client has checked against the validators' keys, apart from a denial, which decides nothing. */
@@ -50,8 +51,9 @@ export function decide({ wanted, receipt, rival, looseId, absent, denied, others
 /** Judges the error that a pursuit has ended with. That has waited for the level that was wanted. */
 export function verdictOn(error: unknown): Verdict {
   const wanted = "final";
-  if (error instanceof DeclinedError)
-    return decide({ wanted, receipt: { outcome: "declined", level: wanted }, othersOpen: error.unsettled });
+  const othersOpen = error instanceof UndecidedError && error.cause instanceof UnfencedDecline;
+  if (error instanceof DeclinedError || othersOpen)
+    return decide({ wanted, receipt: { outcome: "declined", level: wanted }, othersOpen });
   if (error instanceof RequestPaidError)
     return decide({ wanted, receipt: { outcome: "paid", level: wanted }, rival: true });
   return decide({

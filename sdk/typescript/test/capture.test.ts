@@ -21,10 +21,17 @@ const untouched = {
 
 /** Captures on a chain that does as the script says, and pays whatever it is sent. */
 function capture(script: Record<string, any>, terms: Partial<Capture>, level: sdk.Level = "final", index?: object) {
-  const chain = { network, time: async () => 1e12, finalSeq: () => 0, pay: async (_: unknown, sent: unknown) => sent };
+  const chain = {
+    network,
+    time: async () => 1e12,
+    finalSeq: () => 0,
+    noteFinal() {},
+    suspectNode: () => 1,
+    pay: async (_: unknown, sent: unknown) => sent,
+  };
   const step = captureStep({ hold: id, ...terms });
   return new Capturer(
-    { ...chain, confirmedHold: () => script.hold(id, {}), ...script } as any,
+    { ...chain, finalHold: () => script.hold(id, {}), ...script } as any,
     shop,
     index as any,
     step,
@@ -50,12 +57,12 @@ test("one node's record of a hold does not decide what is signed", async () => {
     { amount: "1", held: "1" },
     { reference: "other" },
   ];
-  for (const said of [...lies.map((lie) => ({ ...untouched, ...lie })), undefined]) {
-    const script = { hold: async () => said, wait: async () => placed, confirmedHold: async () => untouched };
+  for (const said of lies.map((lie) => ({ ...untouched, ...lie }))) {
+    const script = { hold: async () => said, wait: async () => placed, finalHold: async () => untouched };
     const { amount, reference } = await capture(script, { all: true });
     assert.deepEqual([amount, reference], ["100", ""]);
   }
-  await capture({ hold: async () => untouched, wait: async () => placed, confirmedHold: assert.fail }, { all: true });
+  await capture({ hold: async () => untouched, wait: async () => placed, finalHold: assert.fail }, { all: true });
 });
 
 test("another payment does not pass for an earlier step", async () => {
@@ -77,13 +84,41 @@ test("a step's reference must have only one form", async () => {
 
 const closed = { hold: async () => undefined, wait: async () => ({ details: { kind: "hold" } }) };
 
+/** A chain that has fences, and on which the ledger declines every attempt for a reason. */
+const declining = (reason: sdk.Reason) => ({
+  network: { chainId: network.chainId, committee: { protocol: 5 } },
+  records: async () => ({ records: [] }),
+  timekeeper: { beginProof() {}, async awaitProof() {} },
+  pay: () => Promise.reject(new sdk.DeclinedError({ reason } as sdk.ProvenReceipt)),
+});
+
+test("only the ledger's decline shows that a hold is closed", async () => {
+  await assert.rejects(capture({ ...closed, ...declining("hold_closed") }, { all: true }), sdk.HoldClosedError);
+  await assert.rejects(capture({ ...closed, ...declining("withdrawn") }, { all: true }), sdk.UndecidedError);
+  await assert.rejects(capture(closed, { all: true }), sdk.UndecidedError);
+});
+
+test("a capture's decline is safe only if it fences", async () => {
+  const fenced = { hold: async () => untouched, wait: async () => placed, ...declining("payer_frozen") };
+  assert.ok(sdk.safeToPayAfresh(await capture(fenced, { all: true }).catch((no) => no)));
+  await assert.rejects(capture({ ...fenced, network }, { all: true }), sdk.UndecidedError);
+  await assert.rejects(capture({ ...fenced, ...declining("overtaken") }, { all: true }), sdk.UndecidedError);
+});
+
 test("a capture at sealed waits for the seal of a no", async () => {
   const timeout = new Error("no seal came in time");
   await assert.rejects(
-    capture({ ...closed, sealHold: () => Promise.reject(timeout) }, { all: true }, "sealed"),
+    capture(
+      { ...closed, ...declining("hold_closed"), sealHold: () => Promise.reject(timeout) },
+      { all: true },
+      "sealed",
+    ),
     timeout,
   );
-  await assert.rejects(capture({ ...closed, sealHold: async () => {} }, { all: true }, "sealed"), sdk.HoldClosedError);
+  await assert.rejects(
+    capture({ ...closed, ...declining("hold_closed"), sealHold: async () => {} }, { all: true }, "sealed"),
+    sdk.HoldClosedError,
+  );
 });
 
 test("a sealed capture is repeated after the nodes have pruned it", async () => {
@@ -101,7 +136,10 @@ test("a capture with other parts is no repeat", async () => {
   const step = await capture({ hold: async () => untouched }, { all: true });
   const index = { hold: async () => ({ payment: { payee: shop.address, hold: { released: "0" } }, steps: [step] }) };
   const tipped = { all: true, parts: [{ payee: sdk.Key.generate().address, amount: 5n }] } as const;
-  await assert.rejects(capture({ ...closed, confirm: async () => step }, tipped, "final", index), sdk.HoldClosedError);
+  await assert.rejects(
+    capture({ ...closed, ...declining("hold_closed"), confirm: async () => step }, tipped, "final", index),
+    sdk.HoldClosedError,
+  );
 });
 
 const placed = withSale({ ...purchase(0), ...untouched } as sdk.Purchase, { hold_until: 2e9 });
@@ -113,7 +151,7 @@ test("receipts prove a hold's steps without a second node, and only true ones", 
   const showing = (held: string, ...captures: object[]) => ({
     hold: async () => ({ ...untouched, held, captures }),
     wait: async (wanted: string) => (wanted === id ? placed : made),
-    confirmedHold: () => Promise.reject(new Error("it takes two nodes")),
+    finalHold: () => Promise.reject(new Error("it takes two nodes")),
   });
   assert.equal(await capture(showing("60", step), first), made);
   assert.equal((await capture(showing("60", step), { all: true })).amount, "60");
@@ -129,25 +167,30 @@ test("receipts prove a hold's steps without a second node, and only true ones", 
 
 test("one node cannot refuse a capture by its unit", async () => {
   const liar = { hold: async () => ({ ...untouched, unit: "100" }), wait: async () => placed };
-  assert.equal((await capture({ ...liar, confirmedHold: async () => untouched }, { amount: 62n })).amount, "62");
+  assert.equal((await capture({ ...liar, finalHold: async () => untouched }, { amount: 62n })).amount, "62");
 });
 
 test("an index that fails does not second a closure", async () => {
   const index = { hold: () => Promise.reject(new Error("it is down")) };
-  const script = { ...closed, confirmedHold: async () => untouched };
+  let honest = false;
+  const script = {
+    ...closed,
+    hold: async () => (honest ? untouched : undefined),
+    suspectNode: () => ((honest = true), 2),
+  };
   assert.equal((await capture(script, { all: true }, "final", index)).amount, "100");
 });
 
 test("a client's only node cannot misstate a hold", async () => {
   const said = (lie: object, protocol = 4) => ({
     network: { ...network, committee: { protocol } },
-    hold: async () => ({ ...untouched, ...lie, unseconded: true }),
+    hold: async () => ({ ...untouched, ...lie, unproven: true }),
   });
   const index = { hold: async () => ({ payment: { hold: { held: "100" } } }) };
   const parts = [{ payee: payer.address, amount: "99" }];
   for (const second of [undefined, index]) {
-    await assert.rejects(capture(said({ held: "1" }), { all: true }, "final", second), /only one node/);
-    await assert.rejects(capture(said({ parts }, 3), { amount: 100n }, "final", second), /only one node/);
+    await assert.rejects(capture(said({ held: "1" }), { all: true }, "final", second), /only a node's word/);
+    await assert.rejects(capture(said({ parts }, 3), { amount: 100n }, "final", second), /only a node's word/);
   }
   assert.equal((await capture(said({}), { all: true }, "final", index)).amount, "100");
   assert.equal((await capture(said({ parts }), { amount: 100n })).amount, "1");
@@ -156,11 +199,11 @@ test("a client's only node cannot misstate a hold", async () => {
 test("a slow receipt proves a hold that no second node can confirm", async (t) => {
   const clock = new Virtual(t);
   const wait = (_: unknown, { signal }: sdk.Options) => sleep(1600, signal).then(() => placed);
-  for (const confirmedHold of [
-    async () => ({ ...untouched, unseconded: true }),
+  for (const finalHold of [
+    async () => ({ ...untouched, unproven: true }),
     () => Promise.reject(new Error("it takes two nodes")),
   ]) {
-    const { amount } = await clock.until(capture({ hold: async () => untouched, wait, confirmedHold }, { all: true }));
+    const { amount } = await clock.until(capture({ hold: async () => untouched, wait, finalHold }, { all: true }));
     assert.equal(amount, "100");
   }
 });
@@ -178,7 +221,6 @@ test("a repeated capture gets the first receipt, whatever becomes of its own att
       return capture({ hold: async () => hold, wait, pay: () => ((hold = after), Promise.reject(no)) }, terms);
     };
     assert.equal(await leaving({ ...untouched, held: "60", captures }), made);
-    await assert.rejects(leaving(untouched), no instanceof sdk.ExpiredError ? sdk.UndecidedError : no);
+    await assert.rejects(leaving(untouched), no instanceof sdk.DeniedError ? no : sdk.UndecidedError);
   }
-  assert.ok(!sdk.safeToPayAfresh(decline));
 });

@@ -39,17 +39,7 @@ test("a wallet is told of the request, and not of one attempt", { timeout: 180_0
     let seconds = 0;
     const onAttempt = ({ expiry }: sdk.Purchase) => ((seconds = expiry - link.since!), stop.abort());
     await assert.rejects(client.payRequest(await sdk.P256Key.generate(), link, { onAttempt, signal: stop.signal }));
-    assert.ok(seconds >= 19);
-  });
-
-  await t.test("a decline settles the attempt that an earlier call left undecided", async () => {
-    const [poor, bill, stop] = [sdk.Key.generate(), client.newRequest({ payee, amount: 10n }), new AbortController()];
-    const declined = async () => (await client.payRequest(poor, bill).catch(({ receipt }) => receipt)).id;
-    const first = await declined();
-    let undecided;
-    const onAttempt = (attempt: sdk.Purchase) => (undecided = sdk.purchaseId(attempt)) !== first && stop.abort();
-    await assert.rejects(client.payRequest(poor, bill, { onAttempt, signal: stop.signal }), sdk.UndecidedError);
-    assert.equal(await declined(), undecided);
+    assert.ok(seconds >= 49);
   });
 
   const topUp = (to: string) => client.pay(rich, client.prepare({ payer: rich.address, payee: to, amount: 100n }));
@@ -70,37 +60,72 @@ test("a wallet is told of the request, and not of one attempt", { timeout: 180_0
     assert.deepEqual(await tap(), ["paid", 1]);
   });
 
-  await t.test("a decline is safe only once no earlier attempt can pay", async () => {
-    const isSafe = async (sale: object, stopsAtOnce: boolean) => {
-      const [stop, bill] = [new AbortController(), client.newRequest({ payee, amount: 10n, ...sale })];
-      const options = { signal: stop.signal, onDeclined: () => stopsAtOnce && stop.abort() };
-      const no = await client.payRequest(sdk.Key.generate(), bill, options).catch((failure) => failure);
-      assert.ok(no instanceof sdk.DeclinedError);
-      return sdk.safeToPayAfresh(no);
+  /** Returns the attempt of a call that ends as it sends. */
+  const holdBack = async (key: sdk.Signer, bill: sdk.PaymentRequest, skip = 0) => {
+    const [stop, attempts] = [new AbortController(), [] as sdk.Purchase[]];
+    const onAttempt = (attempt: sdk.Purchase) => attempts.push(attempt) > skip && stop.abort();
+    await assert.rejects(client.payRequest(key, bill, { onAttempt, signal: stop.signal }), sdk.UndecidedError);
+    return attempts.at(-1)!;
+  };
+  const sales = [{}, { open: true }, { lifetimeMs: 86_400_000 }, { reusable: true }];
+
+  await t.test("a decline is safe at once, and rules out an attempt that was held back", async () => {
+    const check = async (sale: object) => {
+      const [poor, bill] = [sdk.Key.generate(), client.newRequest({ payee, amount: 10n, ...sale })];
+      const decline = async () => {
+        const no = await client.payRequest(poor, bill).catch((failure) => failure);
+        assert.ok(sdk.safeToPayAfresh(no));
+        assert.equal((no as sdk.DeclinedError).reason, "insufficient_funds");
+      };
+      await decline();
+      const held = await holdBack(poor, bill, bill.since ? 0 : 1);
+      await decline();
+      await topUp(poor.address);
+      await assert.rejects(client.pay(poor, held), { reason: "overtaken" });
+      await client.payRequest(poor, bill);
     };
-    const heldUpAttemptIsReported = async () => {
-      const [poor, link] = [sdk.Key.generate(), client.newRequest({ payee, amount: 10n, ...lasting })];
-      const earlier = sdk.purchaseOf(link, poor.address, { retry: 1, expiry: link.since! + 20 });
-      let late: Promise<unknown> | undefined;
-      const onDeclined = () => (late = topUp(poor.address).then(() => client.pay(poor, earlier)));
-      const { id } = await client.payRequest(poor, link, { onDeclined }).finally(() => late);
-      return id === sdk.purchaseId(earlier);
-    };
-    const lasting = { lifetimeMs: 86_400_000 };
-    const cases = [isSafe({}, true), isSafe({ open: true }, false), isSafe(lasting, true), isSafe(lasting, false)];
-    assert.deepEqual(await Promise.all([...cases, heldUpAttemptIsReported()]), [true, false, false, true, true]);
+    await Promise.all(sales.map(check));
   });
 
-  await t.test(
-    "a person who signs too late for a link is asked again, and that is sent only near its expiry",
-    async () => {
-      let attempts = 0;
-      const sign = async (digest: Uint8Array) => (await sleep(attempts === 1 ? 22_000 : 0), rich.sign(digest));
-      const link = client.newRequest({ payee, amount: 10n, lifetimeMs: 86_400_000 });
-      const paid = await client.payRequest({ publicKey: rich.publicKey, sign }, link, { onAttempt: () => attempts++ });
-      assert.ok(paid.expiry * 1000 - paid.time < 23_000);
-    },
-  );
+  await t.test("a wallet calls off its undecided attempt", async () => {
+    const check = async (sale: object) => {
+      const bill = client.newRequest({ payee, amount: 10n, ...sale });
+      const held = await holdBack(rich, bill);
+      if (sdk.isReusable(bill)) return assert.rejects(client.cancelPurchase(rich, held), { reason: "overtaken" });
+      await assert.rejects(client.cancelPayment(rich, bill), { reason: "withdrawn" });
+      await assert.rejects(client.pay(rich, held), { reason: "overtaken" });
+      const { id } = await client.pay(
+        rich,
+        client.purchaseFor(bill, rich.address, await client.fenceFor(bill, rich.address)),
+      );
+      assert.equal((await client.cancelPayment(rich, bill)).id, id);
+    };
+    await Promise.all(sales.map(check));
+  });
+
+  await t.test("a shop cancels its request unless somebody was quicker", async () => {
+    const shop = devnet.key(1);
+    const check = async (sale: object) => {
+      const [bill, quick] = [0, 1].map(() => client.newRequest({ payee: shop.address, amount: 10n, ...sale }));
+      const till = assert.rejects(client.waitForRequest(bill!), sdk.RequestCancelledError);
+      await assert.rejects(client.cancelRequest(rich, bill!), sdk.MalformedError);
+      await Promise.all([client.cancelRequest(shop, bill!), till, client.payRequest(rich, quick!)]);
+      await assert.rejects(client.payRequest(rich, bill!), { reason: "request_cancelled" });
+      await assert.rejects(client.cancelRequest(shop, quick!), sdk.RequestPaidError);
+    };
+    await Promise.all(sales.slice(0, 3).map(check));
+  });
+
+  await t.test("keeping only some keys removes the others", async () => {
+    const [owner, till, stolen] = [devnet.key(2), sdk.Key.generate(), sdk.Key.generate()];
+    await client.keys.authorize(owner, till.address, { rights: ["pay"], budget: 5n, period: "month", payees: [payee] });
+    const { keys } = await client.keys.list(owner.address);
+    await client.keys.authorize(owner, stolen.address, { rights: sdk.ALL_RIGHTS });
+    await client.keys.setGuardian(sdk.onBehalfOf(owner.address, stolen), { account: payee, delay_seconds: 9 });
+    await client.keys.keepOnly(owner, { keys });
+    const after = await client.keys.list(owner.address);
+    assert.deepEqual([after.keys, after.guardian], [keys, undefined]);
+  });
 
   await t.test("a node that hides the protocol hides no payment", async () => {
     const [poor, bill] = [sdk.Key.generate(), client.newRequest({ payee, amount: 10n })];
@@ -145,26 +170,4 @@ test("a wallet is told of the request, and not of one attempt", { timeout: 180_0
     assert.equal((await client.payRequest(rich, request)).id, paid.id);
     assert.equal((await client.payRequest(rich, plain)).id, retried.id);
   });
-
-  // The shop's client may hear the lie too, so it makes both links first.
-  const links = [0, 9000].map((fastMs) => ({
-    fastMs,
-    link: client.newRequest({ payee, amount: 10n, lifetimeMs: 86_400_000 }),
-  }));
-  for (const { fastMs, link } of links)
-    await t.test(`a late time does not stretch a link's attempt, on a clock ${fastMs} ms fast`, async (t) => {
-      const [began, { now }, { call }] = [Date.now(), Date, Connection.prototype];
-      t.mock.method(Date, "now", () => now() + fastMs);
-      t.mock.method(Connection.prototype, "call", async function (this: Connection, ...asked: Parameters<typeof call>) {
-        const answer: any = await call.apply(this, asked);
-        return asked[0] === "kestrel_status" ? { ...answer, slot: answer.slot + 14 } : answer;
-      });
-      const sign = async (digest: Uint8Array) => rich.sign(digest);
-      const wallet = await sdk.Client.connect({ urls: devnet.validators });
-      t.after(() => wallet.close());
-      await sleep(2100); // It then asks for the time again.
-      const paid = await wallet.payRequest({ publicKey: rich.publicKey, sign }, link);
-      assert.ok(paid.expiry * 1000 - began > 25_000, "the wallet did not take the late time");
-      assert.ok(paid.expiry * 1000 - now() < 22_000);
-    });
 });

@@ -1,0 +1,74 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"kestrel/chain"
+)
+
+// FenceFor returns the fence that a payer's next attempt at a request should name, for a wallet that calls [chain.Request.Attempt] itself.
+// It is a node's word, or a guess if none answers: a wrong one only gets the attempt declined as [chain.Overtaken].
+func (c *Client) FenceFor(ctx context.Context, request chain.Request, payer chain.Address) chain.Fence {
+	if !request.Salt.MarksRequest() {
+		return 0
+	}
+	return c.readFence(ctx, request.FenceKey(payer))
+}
+
+// firstFence returns what an attempt names while no fence is known of. That is zero on a chain that has none.
+func (c *Client) firstFence() chain.Fence {
+	if !c.protocol().Rules().FencesDeclines {
+		return 0
+	}
+	return chain.NoFence
+}
+
+func (c *Client) readFence(ctx context.Context, key chain.RecordKey) chain.Fence {
+	if c.firstFence() == 0 {
+		return 0
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*c.nodes.config.Patience)
+	defer cancel()
+	found, _ := c.Records(ctx, chain.Provisional, key) // Without an answer there is no record.
+	record, _ := found.Find(key)
+	return chain.FenceIn(record)
+}
+
+// An unfencedDecline is a decline on a chain without fences, where an attempt that an earlier call left undecided can still pay.
+// It is the cause of an [UndecidedError], and does not wrap [ErrDeclined].
+type unfencedDecline struct{ decline *DeclinedError }
+
+func (e unfencedDecline) Error() string {
+	return fmt.Sprintf("this attempt was %v, but before version 5 of the protocol that does not rule out an earlier one", e.decline)
+}
+
+func unfenced(decline *DeclinedError) error { return &UndecidedError{Cause: unfencedDecline{decline}} }
+
+// patience counts the attempts of one call that have decided nothing.
+type patience struct{ expired, overtaken int }
+
+const mostExpired, mostOvertaken = 3, 8
+
+var (
+	errOwnAttemptExpired = errors.New("this call's attempt has expired, but another call may have done the same")
+	errAlwaysOvertaken   = errors.New("other attempts keep being declined first, or the nodes do not tell their fence")
+)
+
+// bearExpiry returns nil if it is worth another attempt.
+func (p *patience) bearExpiry() error {
+	if p.expired++; p.expired == mostExpired {
+		return &UndecidedError{Cause: errOwnAttemptExpired}
+	}
+	return nil
+}
+
+// bearOvertaking is like bearExpiry. It has later reads see the fence that the attempt has met.
+func (p *patience) bearOvertaking(c *Client, decline *Receipt) error {
+	c.known.sawProven(chain.Final, decline.Seq)
+	if p.overtaken++; p.overtaken == mostOvertaken {
+		return &UndecidedError{Cause: errAlwaysOvertaken}
+	}
+	return nil
+}
