@@ -191,7 +191,7 @@ func (e *ending) spread(members []*validator) *validator {
 
 // checkKept holds what a node says of every send to the ledger at the successor's base. It reports false if the node cannot say.
 func (n *node) checkKept(base *partial) bool {
-	kept, err := n.replica.Ending().Kept()
+	kept, err := n.replica.Kept()
 	if err != nil {
 		return false
 	}

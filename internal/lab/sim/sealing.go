@@ -25,7 +25,7 @@ type writtenBlock struct {
 func (p *process) startSealing() {
 	if p.w.seals {
 		p.sealing = &sealing{process: p}
-		p.sealing.sealer = seal.New(p.replica.Reader, p.sealing, p.signed().Note)
+		p.sealing.sealer = seal.New(p.replica.Chain, p.sealing, p.signed().Note)
 		p.sealing.tick()
 	}
 }

@@ -78,7 +78,7 @@ type Standstill struct {
 }
 
 // Holds reports whether the replica has locked nothing for a while, as far as the calls have seen.
-func (s *Standstill) Holds(r *replica.Reader) bool {
+func (s *Standstill) Holds(r *replica.Chain) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if seq := r.Tips().Locked.Seq; seq != s.seq || s.since.IsZero() {

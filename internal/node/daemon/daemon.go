@@ -245,7 +245,7 @@ func (d *Daemon) Serve(ctx context.Context, role Role) error {
 
 // missing never says that nothing is, unless the node knows where the chain ends, has checked what it holds, and awaits no handovers.
 func missing(r *replica.Reader, health rpc.Health, checked bool) uint64 {
-	if kept, _ := r.Ending().Kept(); kept == nil && (!health.CaughtUp || health.Stale) || !checked || r.Seals().Handovers.Awaited() {
+	if kept, _ := r.Kept(); kept == nil && (!health.CaughtUp || health.Stale) || !checked || r.Seals().Handovers.Awaited() {
 		return max(r.History.Missing(), 1)
 	}
 	return r.History.Missing()

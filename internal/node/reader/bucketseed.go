@@ -115,7 +115,7 @@ func (b *bucketSeed) follow(ctx context.Context, other *store.Store) error {
 		}
 		certificate := blocks.Certificate(seq)
 		b.asWriter(func() {
-			if r.Forks().Open() != nil || isAbandoned(r.Reader) {
+			if r.Forks().Open() != nil || isAbandoned(r.Chain) {
 				err = replica.ErrFork
 			} else if err = chooser.Frame(frame); err == nil && certificate != nil {
 				err = chooser.Certificate(certificate)

@@ -90,7 +90,7 @@ func (o *offloading) turn(ctx context.Context) (more bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	abandoned := isAbandoned(o.daemon.Replica.Reader)
+	abandoned := isAbandoned(o.daemon.Replica.Chain)
 	// A save would upload the waiting volumes too, as files.
 	if more, err = o.Move(ctx, replayed...); o.Usage().Waiting > 0 || o.overdue() < 0 && abandoned == o.savedAbandoned {
 		return more, err
@@ -110,7 +110,7 @@ func (o *offloading) turn(ctx context.Context) (more bool, err error) {
 	return more, errors.Join(err, o.Audit(ctx))
 }
 
-func isAbandoned(r *replica.Reader) bool {
+func isAbandoned(r *replica.Chain) bool {
 	return errors.Is(r.Epochs.Obstacle(), replica.ErrAbandoned)
 }
 
@@ -120,7 +120,7 @@ func restore(ctx context.Context, s *daemon.Settings, options replica.Options) e
 	choose := func(saved *store.Saves) ([]chain.Hash, error) { return saves.Unwanted(ctx, s.Genesis, saved, s.Log) }
 	refill, err := store.Restore(ctx, s.Data, s.Genesis.Network.ID, s.Bucket, choose, func(saved *store.Store) error {
 		r, err := replica.Open(s.Genesis, saved, options)
-		if err == nil && isAbandoned(r.Reader) {
+		if err == nil && isAbandoned(r.Chain) {
 			s.Log.Warn("the bucket's latest save is of an abandoned branch; beginning with an empty folder, and taking only the common history from there")
 			return store.ErrUnwanted
 		}

@@ -173,7 +173,7 @@ type backfillHost struct {
 }
 
 func (h *backfillHost) Idle() bool {
-	return h.follower.KeepsUp() || h.standstill.Holds(h.replica.Reader)
+	return h.follower.KeepsUp() || h.standstill.Holds(h.replica.Chain)
 }
 
 func (h *backfillHost) Mend(mend *replica.Mend) (applied bool) {

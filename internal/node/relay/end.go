@@ -18,7 +18,7 @@ const maxNotice = 1 << 20
 type endTeller struct{ told *replica.End }
 
 // news returns nil unless there is a message that the neighbour has not had.
-func (t *endTeller) news(r *replica.Reader) []byte {
+func (t *endTeller) news(r *replica.Chain) []byte {
 	end := r.Ending().End()
 	if end == nil || end == t.told {
 		return nil
@@ -34,7 +34,7 @@ func readEnd(d *chain.Decoder) *api.EndParams {
 }
 
 // takeEnd fails only if the neighbour has lied. An honest one may know of other operators, or have been shown another successor first.
-func takeEnd(r *replica.Reader, notice *api.EndParams) error {
+func takeEnd(r *replica.Chain, notice *api.EndParams) error {
 	err := r.Ending().Take(*notice)
 	if errors.Is(err, chain.ErrUnauthorized) || errors.Is(err, replica.ErrSecondSuccessor) {
 		return nil
@@ -43,7 +43,7 @@ func takeEnd(r *replica.Reader, notice *api.EndParams) error {
 }
 
 // tellOfSuccessor answers a node that has missed the end of one of this chain's ancestors, and reports whether it was such a one.
-func tellOfSuccessor(w http.ResponseWriter, request *http.Request, r *replica.Reader) bool {
+func tellOfSuccessor(w http.ResponseWriter, request *http.Request, r *replica.Chain) bool {
 	var theirs chain.Hash
 	if theirs.UnmarshalText([]byte(request.Header.Get(headerChain))) != nil {
 		return false

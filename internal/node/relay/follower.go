@@ -259,10 +259,10 @@ func (f *Follower) perform(ctx context.Context, now time.Duration, action tree.A
 		f.group.Go(func() { to.run(ctx, f) })
 	case tree.Ping:
 		to.send(ping(now).encode())
-		if news := to.end.news(f.config.Replica.Reader); news != nil && len(news) <= maxUpward {
+		if news := to.end.news(f.config.Replica.Chain); news != nil && len(news) <= maxUpward {
 			to.send(news)
 		}
-		to.sendFork(fork.Announce(f.config.Replica.Reader))
+		to.sendFork(fork.Announce(f.config.Replica.Chain))
 	case tree.Follow:
 		f.config.Log.Info("asking to follow", "url", action.URL, "reason", action.Reason)
 		f.follow(to, action.Urgent)

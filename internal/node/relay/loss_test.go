@@ -159,7 +159,7 @@ func TestOnlyAFollowerGetsSubflowsAndOnlySoMany(t *testing.T) {
 		if join("name") {
 			t.Fatal("a standby got a subflow")
 		}
-		main.Send((&follow{cursor: r.source.Feed.End()}).encode())
+		main.Send((&follow{cursor: r.source.End()}).encode())
 		r.await("a follower", false, func() bool { return v.followerCount() == 1 })
 		if join("another name") {
 			t.Fatal("a stranger got a subflow")

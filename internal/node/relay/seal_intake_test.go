@@ -17,7 +17,7 @@ func TestTheLastSealWaitsUntilTheNodeHasItsBlock(t *testing.T) {
 		network := chaintest.NewNetworkIn(chain.LatestProtocol, 3, 2, 0)
 		source, node, in := network.NewNode(replica.Options{}), network.NewNode(replica.Options{}), make(sealIntake)
 		seal := source.Attest(chain.Attestation{Stage: chain.StageSeal, Header: source.Finalize().Header}, 3)
-		go in.run(t.Context(), node.Reader, askerOf(source))
+		go in.run(t.Context(), node.Chain, askerOf(source))
 		in <- seal
 		time.Sleep(time.Minute)
 		node.Follow(source)
@@ -40,7 +40,7 @@ func TestASnapshotThatSkipsTheLastSealBringsItWithItsPath(t *testing.T) {
 		network := chaintest.NewNetworkIn(chain.LatestProtocol, 3, 2, 0)
 		source, node, in := network.NewNode(replica.Options{CheckpointEvery: 8}), network.NewNode(replica.Options{}), make(sealIntake)
 		ctx, stop := context.WithCancel(t.Context())
-		go in.run(ctx, node.Reader, askerOf(source))
+		go in.run(ctx, node.Chain, askerOf(source))
 		earlier := source.Attest(chain.Attestation{Stage: chain.StageSeal, Header: source.Finalize().Header}, 3)
 		node.Follow(source)
 		in <- earlier

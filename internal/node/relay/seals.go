@@ -64,7 +64,7 @@ type sealIntake chan *chain.Attestation
 
 // take keeps the handovers at once, since they come only once on a link, and after the proofs of their epochs.
 // It drops the seal if too many are waiting: a later one covers it.
-func (in sealIntake) take(r *replica.Reader, news *sealNews) error {
+func (in sealIntake) take(r *replica.Chain, news *sealNews) error {
 	err := r.Seals().Handovers.Take(news.handovers...)
 	select {
 	case in <- &news.seal:
@@ -77,7 +77,7 @@ func (in sealIntake) take(r *replica.Reader, news *sealNews) error {
 type ancestorAsker func(_ wantAncestor, reply func(*chain.Ancestor)) bool
 
 // run keeps trying the last seal, whose block the node may lack, or may skip by a snapshot. While sealing is paused, no other will come.
-func (in sealIntake) run(ctx context.Context, r *replica.Reader, ask ancestorAsker) {
+func (in sealIntake) run(ctx context.Context, r *replica.Chain, ask ancestorAsker) {
 	var seal *chain.Attestation
 	var again <-chan time.Time
 	for {
@@ -97,7 +97,7 @@ func (in sealIntake) run(ctx context.Context, r *replica.Reader, ask ancestorAsk
 }
 
 // fetchPath gets what a snapshot has skipped between a seal and the lock, if it has.
-func fetchPath(ctx context.Context, r *replica.Reader, seal *chain.Attestation, ask ancestorAsker) {
+func fetchPath(ctx context.Context, r *replica.Chain, seal *chain.Attestation, ask ancestorAsker) {
 	lock, answer := *r.Tip(chain.Locked), make(chan *chain.Ancestor, 1)
 	if !r.Seals().NeedsPath(seal) || !ask(wantAncestor{seal.Seq(), lock.Seq}, func(path *chain.Ancestor) { answer <- path }) {
 		return
@@ -110,7 +110,7 @@ func fetchPath(ctx context.Context, r *replica.Reader, seal *chain.Attestation, 
 	}
 }
 
-func awaitLock(ctx context.Context, r *replica.Reader, seq uint64) {
+func awaitLock(ctx context.Context, r *replica.Chain, seq uint64) {
 	ctx, cancel := context.WithTimeout(ctx, sealPatience)
 	defer cancel()
 	for changed := r.Changed(); r.Tip(chain.Locked).Seq < seq && ctx.Err() == nil; changed = r.Changed() {

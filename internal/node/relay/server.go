@@ -110,7 +110,7 @@ const outsideRelayTo = "this address is outside the node's relay-to"
 
 // ServeHTTP serves one read node until its link ends.
 func (s *Server) ServeHTTP(w http.ResponseWriter, request *http.Request) {
-	if tellOfSuccessor(w, request, s.config.Replica) {
+	if tellOfSuccessor(w, request, s.config.Replica.Chain) {
 		return
 	}
 	if err := checkRequest(request, s.config.Genesis.Network.ID); err != nil {

@@ -108,7 +108,7 @@ func (s *session) receive(data []byte) error {
 		s.order.Store(nil)
 		s.server.unseat(s)
 	case *api.EndParams:
-		return takeEnd(s.server.config.Replica, request)
+		return takeEnd(s.server.config.Replica.Chain, request)
 	case *fork.Message:
 		return s.compareChains(request)
 	case wantAncestor:
@@ -119,9 +119,9 @@ func (s *session) receive(data []byte) error {
 
 // compareChains also answers a lock with our own announcement: the follower may be the one that is ahead.
 func (s *session) compareChains(theirs *fork.Message) error {
-	reply, err := fork.Receive(s.server.config.Replica, theirs)
+	reply, err := fork.Receive(s.server.config.Replica.Chain, theirs)
 	if reply == nil && (theirs.IsLock() || s.server.halted()) {
-		reply = fork.Announce(s.server.config.Replica)
+		reply = fork.Announce(s.server.config.Replica.Chain)
 	}
 	if reply != nil {
 		s.send(encodeFork(reply))
@@ -205,7 +205,7 @@ func (s *session) sendEpochs() {
 		s.sendUrgent((&epochs{batches[len(batches)-1], beginning}).encode())
 		s.knownEpoch = network.Epoch
 	}
-	if news := s.end.news(s.server.config.Replica); news != nil {
+	if news := s.end.news(s.server.config.Replica.Chain); news != nil {
 		s.sendUrgent(news)
 	}
 }

@@ -122,7 +122,7 @@ func (u *uplink) run(ctx context.Context, f *Follower) {
 	u.link, u.end = opened.Link, endTeller{}
 	linked, unlink := context.WithCancel(ctx)
 	f.group.Go(func() { d.sweep(linked) })
-	f.group.Go(func() { d.seals.run(linked, f.config.Replica.Reader, f.askUpstream) })
+	f.group.Go(func() { d.seals.run(linked, f.config.Replica.Chain, f.askUpstream) })
 	d.post(ctx, connected{})
 	var witness jumboWitness
 	d.receiver = stripe.NewReceiver(u.link, maxDownward, func(data []byte) error {
@@ -224,14 +224,14 @@ func (d *downstream) takeMessage(ctx context.Context, data []byte) error {
 		d.pending.Answer(message.id, message.acceptance, message.err)
 		return nil
 	case *sealNews:
-		return reject(d.seals.take(r, message))
+		return reject(d.seals.take(r.Chain, message))
 	case *epochs:
-		return reject(takeEpochs(r, message))
+		return reject(takeEpochs(r.Chain, message))
 	case *api.EndParams:
-		return reject(takeEnd(r, message))
+		return reject(takeEnd(r.Chain, message))
 	case *fork.Message:
-		reply, err := fork.Receive(r, message)
-		if reply = cmp.Or(reply, d.reminder.Hear(r, message)); reply != nil {
+		reply, err := fork.Receive(r.Chain, message)
+		if reply = cmp.Or(reply, d.reminder.Hear(r.Chain, message)); reply != nil {
 			d.sendFork(reply)
 		}
 		if err == nil && !message.IsLock() && r.Forks().Open() == nil {
@@ -350,7 +350,7 @@ func errNoUpstream() *api.Error {
 }
 
 // takeEpochs refuses a restart that has not begun. The chain may have gone on without it, and a node never forgets an epoch.
-func takeEpochs(r *replica.Reader, told *epochs) error {
+func takeEpochs(r *replica.Chain, told *epochs) error {
 	known := r.Network()
 	if next, err := known.Follow(told.proofs...); err == nil && next.Epoch > known.Epoch && !next.HasBegun(told.beginning) {
 		return errors.New("nothing shows that the restart has begun")

@@ -41,7 +41,7 @@ func (s *server) kept(afterEnd bool) (*replica.Kept, *api.Error) {
 	if ended == nil || !afterEnd {
 		return nil, ended
 	}
-	kept, err := s.Replica.Ending().Kept()
+	kept, err := s.Replica.Kept()
 	switch {
 	case errors.Is(err, replica.ErrLacksBase):
 		return nil, api.Errorf(api.CodeBehind, "%v", err).After(retryHint)

@@ -115,10 +115,10 @@ func TestAnEndedNodeTellsExactlyWhatTheSuccessorHasKept(t *testing.T) {
 			for id, receipt := range receipts {
 				must(t, conn.Call(ctx, api.MethodPayment, api.PaymentParams{ID: id}, receipt))
 			}
-			cursors := map[api.Cursor]string{api.Cursor(node.Feed.End().String()): "revoked 2, locked 2"}
+			cursors := map[api.Cursor]string{api.Cursor(node.End().String()): "revoked 2, locked 2"}
 			if lockedMore {
 				node.Finalize()
-				cursors[api.Cursor(node.Feed.End().String())] = "conflict true"
+				cursors[api.Cursor(node.End().String())] = "conflict true"
 			}
 			must(t, node.Succeed(successor))
 

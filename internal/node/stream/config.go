@@ -56,4 +56,5 @@ type Replica interface {
 	Tips() replica.Tips
 	Header(seq uint64) (*chain.Header, error)
 	Ending() *replica.Ending
+	Kept() (*replica.Kept, error)
 }

@@ -164,7 +164,7 @@ func (s *Subscription) next(c *convoy) *sharedStep {
 		return c.next(s.cursor)
 	}
 	stale := hub.stale()
-	if kept, err := hub.config.Replica.Ending().Kept(); err == nil && s.afterEnd {
+	if kept, err := hub.config.Replica.Kept(); err == nil && s.afterEnd {
 		if step, ok := kept.Next(s.cursor); ok {
 			return c.share(step, stale)
 		}

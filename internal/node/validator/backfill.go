@@ -63,7 +63,7 @@ func (n *node) Distance(peer chain.Validator) time.Duration {
 // Idle implements backfill.Host.
 func (n *node) Idle() bool {
 	view := n.currentView()
-	return (n.steady() < view.FreshUntil || n.standstill.Holds(n.replica)) && view.Idle
+	return (n.steady() < view.FreshUntil || n.standstill.Holds(n.replica.Chain)) && view.Idle
 }
 
 // Mend implements backfill.Host. The rows go to the disk with the core's next commit.

@@ -104,7 +104,7 @@ func (s *sealing) run(ctx context.Context) error {
 	n, timer := s.node, time.NewTimer(seal.Interval)
 	defer timer.Stop()
 	warning, saved := reminder{after: firstWarning}, seal.Note{}
-	for sealer := seal.New(n.replica, s, n.recalled.Note); ctx.Err() == nil; {
+	for sealer := seal.New(n.replica.Chain, s, n.recalled.Note); ctx.Err() == nil; {
 		view := n.currentView()
 		sealer.Step(n.steady(), seal.Standing{Keys: n.seat.Load().private, CaughtUp: view.Voting, Undivided: view.Undivided, Committed: view.Locked}, s.takeInbox())
 		s.reporters.Store(new(sealer.Reporters()))

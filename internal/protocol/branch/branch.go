@@ -37,13 +37,32 @@ const maxRival = 64
 // fewer than ten, but a validator that has caught up may lack the certificates for up to 192 in a row.
 const maxUnlocked = 256
 
+// A Replica is what a Chooser needs of a [replica.Writer]. Only Complete and VerifyDecoded rest on a ledger.
+type Replica interface {
+	Network() *chain.Network
+	Forks() *replica.Forks
+	End() replica.Cursor
+
+	Head() *replica.Executed
+	Locked() *replica.Executed
+	At(seq uint64) *replica.Executed
+	CheckLink(parent *replica.Executed, header *chain.Header) error
+	Adopt(*replica.Executed)
+	Revoke(to uint64, term chain.Term)
+	Show(seq uint64)
+	Lock(*chain.Certificate)
+
+	Complete(parent *replica.Executed, frame replica.Decoded) (replica.Decoded, error)
+	VerifyDecoded(parent *replica.Executed, frame replica.Decoded) (*replica.Executed, error)
+}
+
 // A Chooser keeps a replica on the best branch that it has been shown. The caller commits the store.
 type Chooser struct {
 	// PassOn, if set, is called just before a child of the head is executed, when all but its outcomes has been checked.
 	// Each head has only one such child, so a lying proposer cannot flood the tree with false ones.
 	PassOn func()
 
-	replica *replica.Writer
+	replica Replica
 	// passedParent is the parent of the latest that was passed on.
 	passedParent chain.Hash
 	// rival forks from the chain, and is signed and linked but not yet better.
@@ -51,14 +70,14 @@ type Chooser struct {
 }
 
 // NewChooser returns the writer of a replica.
-func NewChooser(r *replica.Writer) *Chooser {
+func NewChooser(r Replica) *Chooser {
 	return &Chooser{replica: r}
 }
 
 // Cursor says what the chain holds, so that an upstream can send just what follows or replaces it.
 func (c *Chooser) Cursor() replica.Cursor {
 	c.replica.Show(c.replica.Head().Header.Seq) // after a restart, the stored tail is not yet shown
-	return c.replica.Feed.End()
+	return c.replica.End()
 }
 
 // Frame takes a partial block from Reader.DecodeFrame, and keeps it. One that the

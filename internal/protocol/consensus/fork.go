@@ -19,7 +19,7 @@ func encodeFork(m *fork.Message) []byte { return m.Append([]byte{wire.KindFork})
 // A forkWatch compares this validator's locked chain with those of the others.
 type forkWatch struct {
 	*env.Env
-	replica *replica.Reader
+	replica *replica.Chain
 
 	announceAt time.Duration
 	// What the last announcement was made for: who was live, and whether we had halted.

@@ -37,7 +37,7 @@ type lock struct {
 }
 
 // Announce returns what a node tells each of its peers, about once a second.
-func Announce(r *replica.Reader) *Message {
+func Announce(r *replica.Chain) *Message {
 	if evidence := r.Forks().Open(); evidence != nil {
 		return &Message{evidence: evidence}
 	}
@@ -46,7 +46,7 @@ func Announce(r *replica.Reader) *Message {
 }
 
 // Receive handles a peer's message, and returns the reply, or nil. It fails only if the peer lied.
-func Receive(r *replica.Reader, m *Message) (reply *Message, err error) {
+func Receive(r *replica.Chain, m *Message) (reply *Message, err error) {
 	forks := r.Forks()
 	switch {
 	case forks.Open() != nil:
@@ -72,7 +72,7 @@ type Reminder struct {
 }
 
 // Hear takes each of the neighbour's messages, and returns a proof to send it, or nil.
-func (m *Reminder) Hear(r *replica.Reader, theirs *Message) *Message {
+func (m *Reminder) Hear(r *replica.Chain, theirs *Message) *Message {
 	switch {
 	case theirs.lock == nil:
 	case m.last != nil && *m.last != *theirs.lock:
@@ -88,7 +88,7 @@ func (m *Reminder) Hear(r *replica.Reader, theirs *Message) *Message {
 }
 
 // certificateAfter returns the furthest that a node can verify which has locked up to a seq, and knows of no later epoch. It is nil unless it is beyond that seq.
-func certificateAfter(r *replica.Reader, seq uint64) *chain.Certificate {
+func certificateAfter(r *replica.Chain, seq uint64) *chain.Certificate {
 	for _, proof := range r.Network().ProofsAfter(0) {
 		if c := proof.Certificate; c.Seq > seq && !c.ByRestart() {
 			return c

@@ -28,7 +28,7 @@ func TestAValidatorThatLostItsDiskSealsOnlyWhereItCanHaveSignedNoRival(t *testin
 		t.Run(name, func(t *testing.T) {
 			b := newTable(t)
 			m := b.members[0]
-			m.Sealer, m.undivided, b.members[3].down = seal.New(m.Reader, m, test.note), test.undivided, !test.othersSuffice
+			m.Sealer, m.undivided, b.members[3].down = seal.New(m.Chain, m, test.note), test.undivided, !test.othersSuffice
 			for range 2 {
 				b.chain.Finalize()
 				b.run()
@@ -56,7 +56,7 @@ func TestNewKeysVouchForNobodyBeforeTheirHandover(t *testing.T) {
 		keys := slices.Clone(b.ValidatorKeys)
 		keys[2], keys[3] = b.KeyOf(b.chain.Network().Key(2)), b.KeyOf(b.chain.Network().Key(3))
 		b.ValidatorKeys = append(keys, b.ValidatorKeys...)
-		m.Sealer, m.undivided = seal.New(m.Reader, m, note), true
+		m.Sealer, m.undivided = seal.New(m.Chain, m, note), true
 		for range 3 {
 			b.chain.Finalize()
 			b.run()
@@ -71,7 +71,7 @@ func TestNewKeysVouchForNobodyBeforeTheirHandover(t *testing.T) {
 func TestKnownIssueANewHostBesideADeadValidatorPausesSealing(t *testing.T) {
 	b := newTable(t)
 	m := b.members[0]
-	m.Sealer, b.members[3].down = seal.New(m.Reader, m, seal.Note{}), true
+	m.Sealer, b.members[3].down = seal.New(m.Chain, m, seal.Note{}), true
 	for range 3 {
 		b.chain.Finalize()
 		b.run()
@@ -125,7 +125,7 @@ func TestARemovedValidatorOnABackupHandsOverOnlyIfItsNoteLeadsToTheBase(t *testi
 		if err := m.Epochs.Learn(b.chain.Network().ProofsAfter(0)...); err != nil {
 			t.Fatal(err)
 		}
-		m.Sealer, m.rejoining, b.members[2].down = seal.New(m.Reader, m, seal.Note{Seq: pledged.Seq, Hash: pledged.Hash}), true, true
+		m.Sealer, m.rejoining, b.members[2].down = seal.New(m.Chain, m, seal.Note{Seq: pledged.Seq, Hash: pledged.Hash}), true, true
 		for _, from := range []uint64{m.stopsAt, pledged.Seq} {
 			b.run()
 			m.Seals().Handovers.TakePath(&b.chain.Forks().AsRival(from).ToBase)
@@ -140,7 +140,7 @@ func TestKnownIssueAHandoverCannotDoWithoutADeadValidatorAndALostNote(t *testing
 	b := newTable(t)
 	m := b.members[0]
 	b.chain.ChangeValidators(chain.Edit{Kind: chain.RemoveValidator, Validator: 3})
-	m.Sealer, m.undivided, b.members[3].down = seal.New(m.Reader, m, seal.Note{}), true, true
+	m.Sealer, m.undivided, b.members[3].down = seal.New(m.Chain, m, seal.Note{}), true, true
 	b.run()
 	act := b.chain.Network().WaiverAct(b.chain.Network().Committee)
 	for _, key := range b.OperatorKeys {
@@ -165,7 +165,7 @@ func TestANewcomerDoesNotHandOverWithAFormerKeyThatItGetsLater(t *testing.T) {
 		b := newTable(t)
 		m, old, edit := b.members[3], b.ValidatorKeys[former], b.Rekey(3)
 		b.chain.ChangeValidators(edit)
-		m.Sealer, m.undivided, m.keys = seal.New(m.Reader, m, seal.Note{}), true, []chain.PrivateKey{b.KeyOf(edit.Key)}
+		m.Sealer, m.undivided, m.keys = seal.New(m.Chain, m, seal.Note{}), true, []chain.PrivateKey{b.KeyOf(edit.Key)}
 		b.members[2].down, b.members[1].down = true, former == 2
 		if b.run(); former == 2 { // With the vote of 3, the newcomer is sure before it gets the key.
 			if err := m.Seals().Handovers.Take(&chain.Handover{Epoch: 1, Votes: b.chain.Handover(1, 4).Votes[3:]}); err != nil {
@@ -175,7 +175,7 @@ func TestANewcomerDoesNotHandOverWithAFormerKeyThatItGetsLater(t *testing.T) {
 		}
 		m.keys = append(m.keys, old)
 		b.run()
-		m.Sealer, m.undivided = seal.New(m.Reader, m, m.Note()), false
+		m.Sealer, m.undivided = seal.New(m.Chain, m, m.Note()), false
 		if b.run(); m.Seals().Handovers.To(1).Has(former) {
 			t.Errorf("it has handed over with key %d", former)
 		}
@@ -192,7 +192,7 @@ func TestANoteDoesNotVouchForAnotherValidatorsKey(t *testing.T) {
 			b.run()
 		}
 		if given == "at a restart" {
-			m.Sealer = seal.New(m.Reader, m, m.Note())
+			m.Sealer = seal.New(m.Chain, m, m.Note())
 		}
 		b.chain.ChangeValidators(b.Rekey(3))
 		m.keys, b.members[3].down = []chain.PrivateKey{b.ValidatorKeys[3], b.ValidatorKeys[0]}, true
@@ -210,7 +210,7 @@ func TestAHostThatTakesOverAnotherSeatSealsOnlyOnceItIsVouchedFor(t *testing.T) 
 	sealed := b.chain.Finalize().Header.Seq
 	b.run()
 	m := b.members[3]
-	m.Sealer, b.members[0].down = seal.New(m.Reader, m, b.members[0].Note()), true
+	m.Sealer, b.members[0].down = seal.New(m.Chain, m, b.members[0].Note()), true
 	final := b.chain.Finalize().Header.Seq
 	b.run()
 	b.expectSealed(1, sealed)
@@ -234,7 +234,7 @@ func TestANewcomerDoesNotReportForAFormerKeyThatItGetsLater(t *testing.T) {
 		b.chain.ChangeValidators(edit)
 		both := []chain.PrivateKey{b.KeyOf(edit.Key), b.ValidatorKeys[3]}
 		if m.keys = both; newcomer {
-			m.Sealer, m.undivided, m.keys = seal.New(m.Reader, m, seal.Note{}), true, both[:1]
+			m.Sealer, m.undivided, m.keys = seal.New(m.Chain, m, seal.Note{}), true, both[:1]
 		}
 		b.run()
 		want := len(m.keys)
@@ -259,7 +259,7 @@ func TestAValidatorThatHasReportedSealsNothingAfterItLosesTheEnd(t *testing.T) {
 		}
 		note := m.Note()
 		m.Node, note.Partial = b.NewNode(replica.Options{}), backup
-		m.Sealer, m.undivided, b.members[3].down = seal.New(m.Reader, m, note), true, true
+		m.Sealer, m.undivided, b.members[3].down = seal.New(m.Chain, m, note), true, true
 		b.chain.Finalize()
 		b.run()
 		b.expectSealed(1, sealed)
@@ -279,7 +279,7 @@ func TestASnapshotDoesNotHideANotedRival(t *testing.T) {
 		if err := m.RestoreFrom(b.chain); err != nil {
 			t.Fatal(err)
 		}
-		m.Sealer, m.undivided, b.members[3].down = seal.New(m.Reader, m, seal.Note{Seq: pledged.Seq, Hash: pledged.Hash, Partial: test.partial}), true, true
+		m.Sealer, m.undivided, b.members[3].down = seal.New(m.Chain, m, seal.Note{Seq: pledged.Seq, Hash: pledged.Hash, Partial: test.partial}), true, true
 		if b.run(); m.Sure() || m.Seals().Latest() != nil {
 			t.Errorf("%+v: it signs without the hash at its note", test)
 		}
@@ -312,8 +312,8 @@ func TestAnEndByRetiredOperatorsLeavesTheNoteWhenItLapses(t *testing.T) {
 func TestKnownIssueVotesVouchForAHostAlthoughTheirValidatorHasNotedARival(t *testing.T) {
 	b := newTable(t)
 	m, voter := b.members[0], b.members[1]
-	m.Sealer, m.undivided = seal.New(m.Reader, m, seal.Note{}), true
-	voter.Sealer = seal.New(voter.Reader, voter, seal.Note{Seq: 1, Hash: chain.Hash{1}})
+	m.Sealer, m.undivided = seal.New(m.Chain, m, seal.Note{}), true
+	voter.Sealer = seal.New(voter.Chain, voter, seal.Note{Seq: 1, Hash: chain.Hash{1}})
 	final := b.chain.Finalize().Header.Seq
 	b.run()
 	knownissue.Expect(t, "the other side is sealed too", m.Seals().Latest().Seq() == final)

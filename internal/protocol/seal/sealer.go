@@ -38,7 +38,7 @@ type Standing struct {
 
 // A Sealer signs only what a sync has made safe. So each signature goes through three lists: wanted, syncing and durable.
 type Sealer struct {
-	replica *replica.Reader
+	replica *replica.Chain
 	seals   *replica.Seals
 	sender  wire.Sender
 
@@ -83,7 +83,7 @@ type peer struct {
 }
 
 // New returns the Sealer of the validator with this replica, and with the note that it saved last.
-func New(r *replica.Reader, sender wire.Sender, note Note) *Sealer {
+func New(r *replica.Chain, sender wire.Sender, note Note) *Sealer {
 	return &Sealer{replica: r, seals: r.Seals(), sender: sender, network: r.Network(), memory: memory{note: note}}
 }
 

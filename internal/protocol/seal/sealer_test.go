@@ -44,7 +44,7 @@ func newTable(t testing.TB) *table {
 	b := &table{TB: t, Network: net, chain: net.NewNode(replica.Options{})}
 	for v := range chain.Validator(4) {
 		m := &member{Node: net.NewNode(replica.Options{}), table: b, index: v}
-		m.Sealer, b.members = seal.New(m.Reader, m, seal.Note{Hash: m.Locked().Header.Hash}), append(b.members, m)
+		m.Sealer, b.members = seal.New(m.Chain, m, seal.Note{Hash: m.Locked().Header.Hash}), append(b.members, m)
 	}
 	return b
 }
@@ -142,7 +142,7 @@ func TestPledgesThatMakeNoSealAreKeptAsTestimony(t *testing.T) {
 		b.chain.Finalize()
 		b.run()
 	}
-	m.Sealer, b.members[1].down, m.inbox = seal.New(m.Reader, m, m.Note()), true, nil
+	m.Sealer, b.members[1].down, m.inbox = seal.New(m.Chain, m, m.Note()), true, nil
 	for range 2 {
 		b.chain.Finalize()
 		b.run()

@@ -92,7 +92,7 @@ func TestASubscriberOfAnUndoneBranchIsNotToldThatItIsFinal(t *testing.T) {
 	for range 4 {
 		lost.LockAt(lost.Propose(network.Purchase(0, 1, 1)).Header.Seq)
 	}
-	cursor := lost.Feed.End()
+	cursor := lost.End()
 	expectError(t, "the restart", survivor.Epochs.Learn(network.RestartProof(survivor.LatestLock(), 8)), nil)
 	survivor.EnterEpoch()
 	for range 6 {

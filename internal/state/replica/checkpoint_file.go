@@ -103,7 +103,7 @@ func (sn *Snapshots) newPieceWriter(file io.Writer, m *ledger.Manifest) *pieceWr
 		w.stored, w.former = segmentsOf(sound), sound[len(sound)-1].extents
 	}
 	// Only since records may a folder have files that checkpoints share.
-	if extents := extentsIn(m); extents >= leastExtents && sn.blocks.network().Protocol.Rules().Records {
+	if extents := extentsIn(m); extents >= leastExtents && sn.blocks.Network().Protocol.Rules().Records {
 		w.inExtents = extents * extentSections
 	}
 	return w

@@ -55,8 +55,8 @@ func (fd *Feed) CursorAt(seq uint64) (Cursor, error) {
 
 // End returns the cursor of a subscriber who has been told all that the replica shows.
 // With it a read node asks its upstream for the rest.
-func (fd *Feed) End() Cursor {
-	v := fd.blocks.published.Load()
+func (c *Chain) End() Cursor {
+	v := c.published.Load()
 	return v.cursorThrough(v.shown)
 }
 

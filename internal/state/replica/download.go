@@ -110,7 +110,7 @@ func (d *Download) takeHead() error {
 	sn, encoded := d.snapshots, slices.Clone(rest[:size])
 	head, err := decodeSnapshotHead(encoded, sn.genesis.Opening)
 	if err == nil {
-		d.backlog, err = head.verify(sn.blocks.network())
+		d.backlog, err = head.verify(sn.blocks.Network())
 	}
 	if err == nil && snapshotID(encoded) != d.cursor.ID {
 		err = errors.New("it has another's id")

@@ -84,8 +84,8 @@ func (e *End) verify(network *chain.Network, executed []*chain.Act) error {
 // An end counts only if the operators in office have signed it. A node that is catching up may have yet to learn who those are,
 // so it goes on fetching certified history, and an end lapses if that shows its signers to have been replaced.
 type Ending struct {
-	replica *Reader
-	saved   atomic.Pointer[judgedEnd]
+	chain *Chain
+	saved atomic.Pointer[judgedEnd]
 }
 
 // A judgedEnd is an end, and whether it held when the operators had been replaced so many times.
@@ -96,10 +96,10 @@ type judgedEnd struct {
 }
 
 // Ending returns the replica's record of the chain's end.
-func (r *Reader) Ending() *Ending { return &r.ending }
+func (c *Chain) Ending() *Ending { return &c.ending }
 
-func (e *Ending) load(r *Reader) error {
-	e.replica = r
+func (e *Ending) load(r *Chain) error {
+	e.chain = r
 	notice, err := load[api.EndParams](r.folder, store.End, 0)
 	if notice == nil || err != nil {
 		return err
@@ -117,8 +117,8 @@ func (e *Ending) End() *End {
 	if saved == nil {
 		return nil
 	}
-	if executed := e.replica.Epochs.Succession(); len(executed) != saved.appointments {
-		judged := &judgedEnd{saved.End, len(executed), saved.verify(e.replica.Network(), executed) == nil}
+	if executed := e.chain.Epochs.Succession(); len(executed) != saved.appointments {
+		judged := &judgedEnd{saved.End, len(executed), saved.verify(e.chain.Network(), executed) == nil}
 		e.saved.CompareAndSwap(saved, judged)
 		saved = judged
 	}
@@ -136,7 +136,7 @@ func (e *Ending) HasLapsed(act chain.Hash) bool {
 
 // Take verifies a notice, from anyone, and makes it durable if it is news. Obstacle then stops the node.
 func (e *Ending) Take(notice api.EndParams) error {
-	r := e.replica
+	r := e.chain
 	if known := e.End(); known != nil && (len(notice.Genesis) == 0 || string(notice.Genesis) == string(known.Notice.Genesis)) {
 		return nil // Nodes repeat it to each other.
 	}
@@ -170,7 +170,7 @@ func (e *Ending) Take(notice api.EndParams) error {
 
 // NoticeFor returns the encoded notice for a node that has missed the end of one of this chain's ancestors, or nil for any other chain.
 func (e *Ending) NoticeFor(ancestor chain.Hash) []byte {
-	heir := e.replica.Network().HeirOf(ancestor)
+	heir := e.chain.Network().HeirOf(ancestor)
 	if heir == nil {
 		return nil
 	}
@@ -220,7 +220,7 @@ func (e *Ending) withoutLostEpochs(network *chain.Network) *chain.Network {
 		return network
 	}
 	epoch := base.Term.Epoch()
-	if network.Epoch <= epoch || e.replica.Epochs.Branch().Epoch > epoch || network.VerifyHeader(base) == nil {
+	if network.Epoch <= epoch || e.chain.Epochs.Branch().Epoch > epoch || network.VerifyHeader(base) == nil {
 		return network
 	}
 	if kept := network.Until(epoch); kept.VerifyHeader(base) == nil {

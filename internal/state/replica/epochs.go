@@ -24,7 +24,7 @@ var (
 // themselves, so it may know of epochs that its own chain has yet to reach.
 type Epochs struct {
 	*folder
-	blocks *Blocks
+	chain  *Chain
 	forks  *Forks
 	ending *Ending
 
@@ -52,19 +52,19 @@ func (e *Executed) EndsEpoch() bool { return e.Header.Closes && e.Ending() != ni
 func (e *Executed) Ending() *chain.SetValidators { return e.Governance().Ending(e.Header.Term.Epoch()) }
 
 // Network returns the genesis, with all the epochs that the node knows of.
-func (r *Reader) Network() *chain.Network { return r.Epochs.network() }
+func (c *Chain) Network() *chain.Network { return c.Epochs.network() }
 
 func (ep *Epochs) network() *chain.Network { return ep.latest.Load().network }
 
 // WatchNetwork is like Network, and also returns a channel that is closed when the node knows more.
-func (r *Reader) WatchNetwork() (*chain.Network, <-chan struct{}) {
-	known := r.Epochs.latest.Load()
+func (c *Chain) WatchNetwork() (*chain.Network, <-chan struct{}) {
+	known := c.Epochs.latest.Load()
 	return known.network, known.superseded
 }
 
 // Branch returns the epochs of the node's own chain, up to its head. They verify that chain even if a restart has abandoned it.
 func (ep *Epochs) Branch() *chain.Network {
-	epoch := ep.blocks.head.Load().Header.Term.Epoch()
+	epoch := ep.chain.head.Load().Header.Term.Epoch()
 	return ep.networkWith(epoch).Until(epoch)
 }
 
@@ -126,7 +126,7 @@ func (ep *Epochs) loadEpochs() error {
 func (ep *Epochs) Learn(proofs ...*chain.EpochProof) error {
 	for {
 		known := ep.latest.Load()
-		next, err := known.network.FollowFrom(ep.blocks.published.Load().tip(chain.Locked).Header.Ballot(), proofs...)
+		next, err := known.network.FollowFrom(ep.chain.published.Load().tip(chain.Locked).Header.Ballot(), proofs...)
 		if err != nil || next == known.network {
 			ep.forks.checkOtherEnding(known.network, proofs)
 			return err
@@ -183,7 +183,7 @@ func (ep *Epochs) adopt(known *knownEpochs, next *chain.Network) error {
 // checkRestarters compares the succession of a restart with the node's own chain. A restart needs
 // no validator's signature, so nothing else would stop operators who are not, or never were, in office.
 func (ep *Epochs) checkRestarters(succession []*chain.Act) error {
-	locked := ep.blocks.published.Load().tip(chain.Locked)
+	locked := ep.chain.published.Load().tip(chain.Locked)
 	known := latestSuccession(ep.network(), locked)
 	if !chain.Succeeds(succession, known) {
 		return fmt.Errorf("%w: the restart is approved by operators who have been replaced", chain.ErrUnauthorized)
@@ -200,7 +200,7 @@ func (ep *Epochs) checkRestarters(succession []*chain.Act) error {
 // SyncedLock is LatestLock, for those who would restart the chain from it. A node shows a lock once a majority
 // has it on disk, perhaps without this node. If that majority is then lost, ours is the only copy, so it is synced first.
 func (ep *Epochs) SyncedLock() (*chain.Anchor, error) {
-	lock := ep.blocks.LatestLock()
+	lock := ep.chain.LatestLock()
 	if lock == nil || ep.syncedLock.Load() == lock.Headers[0].Seq {
 		return lock, nil
 	}
@@ -213,7 +213,7 @@ func (ep *Epochs) SyncedLock() (*chain.Anchor, error) {
 
 // Succession returns the acts that lead from the genesis to the operators who may restart the chain.
 func (ep *Epochs) Succession() []*chain.Act {
-	return latestSuccession(ep.network(), ep.blocks.published.Load().tip(chain.Locked))
+	return latestSuccession(ep.network(), ep.chain.published.Load().tip(chain.Locked))
 }
 
 // latestSuccession prefers that of the latest epoch's proof if the state's is
@@ -242,7 +242,7 @@ func epochRows(old, next []*chain.Committee) (changes []store.Change) {
 }
 
 // beginEpoch learns the next epoch, if the certificate locks the end of the latest.
-func (r *Writer) beginEpoch(c *chain.Certificate) {
+func (r *chainWriter) beginEpoch(c *chain.Certificate) {
 	base := r.draft.entry(c.Seq).Executed
 	if !base.EndsEpoch() || c.ByRestart() || base.Header.Term.Epoch() < r.Network().Epoch {
 		return
@@ -296,7 +296,7 @@ func (ep *Epochs) OnlyEnded() bool {
 }
 
 func (ep *Epochs) branchObstacle() error {
-	network, locked := ep.network(), &ep.blocks.published.Load().tip(chain.Locked).Header
+	network, locked := ep.network(), &ep.chain.published.Load().tip(chain.Locked).Header
 	if err := ep.abandoned.obstacle(network, locked); err != nil {
 		return err
 	}

@@ -86,7 +86,7 @@ func (fd *Feed) Undone(c Cursor) (Step, bool) {
 }
 
 func (fd *Feed) undone(v *view, c Cursor) bool {
-	network := fd.blocks.network()
+	network := fd.blocks.Network()
 	committees, foreign := network.Committees(), c.locked > v.locked && isForeign(network, c.term)
 	for i := len(committees) - 1; i > 0 && (foreign || committees[i].Epoch > c.term.Epoch()); i-- {
 		if restart := committees[i]; restart.Restarted() && c.locked > restart.Base.Seq && v.tip(chain.Locked).Header.Term.Epoch() >= restart.Epoch {
@@ -139,7 +139,7 @@ func (fd *Feed) Unchecked(c Cursor) (top *chain.Header, suspect bool) {
 	if _, known := fd.lockedHash(v, c.locked); known {
 		return nil, false
 	}
-	if restart := fd.blocks.network().ForcedAfter(c.locked - 1); restart != nil {
+	if restart := fd.blocks.Network().ForcedAfter(c.locked - 1); restart != nil {
 		return &restart.Base, true
 	}
 	return &v.tip(chain.Locked).Header, fd.forks.Open() != nil

@@ -25,7 +25,7 @@ var ErrFork = errors.New("a certificate conflicts with this node's locked chain"
 // Only a majority of the latest validators can halt a node. Retired keys may have been thrown away carelessly, and enough
 // of them can sign any past. So a conflict that others have signed is only noted: kept and reported, for people to judge.
 type Forks struct {
-	replica *Reader
+	chain   *Chain
 	settled settlement
 	// mu is held to add evidence.
 	mu              sync.Mutex
@@ -37,10 +37,10 @@ type Forks struct {
 }
 
 // Forks returns the replica's guard against forks.
-func (r *Reader) Forks() *Forks { return &r.forks }
+func (c *Chain) Forks() *Forks { return &c.forks }
 
-func (f *Forks) load(r *Reader) error {
-	f.replica = r
+func (f *Forks) load(r *Chain) error {
+	f.chain = r
 	evidence, unread := loadAll[chain.Fork](r.folder, store.Forks)
 	noted, err := loadAll[chain.Fork](r.folder, store.NotedForks)
 	f.evidence.Store(&evidence)
@@ -68,7 +68,7 @@ func (f *Forks) review() {
 
 // resolvedSince reports whether the operators have confirmed this side since the proof's epoch: by a forced restart, or by switching to one history.
 func (f *Forks) resolvedSince(p *chain.LockProof) bool {
-	network := f.replica.Network()
+	network := f.chain.Network()
 	then := network.Until(epochOf(p))
 	return network.ForcedSince(epochOf(p)) || network.Protocol.Rules().OneHistory && !then.Protocol.Rules().OneHistory
 }
@@ -93,7 +93,7 @@ func (f *Forks) Noted() []*chain.Fork { return *f.noted.Load() }
 
 // Stopping returns the fork that has halted the node, or else the last that it noted if it is abandoned, or nil. The other side must hear of that.
 func (f *Forks) Stopping() *chain.Fork {
-	if noted := f.Noted(); f.Open() == nil && len(noted) > 0 && errors.Is(f.replica.Epochs.Obstacle(), ErrAbandoned) {
+	if noted := f.Noted(); f.Open() == nil && len(noted) > 0 && errors.Is(f.chain.Epochs.Obstacle(), ErrAbandoned) {
 		return noted[len(noted)-1]
 	}
 	return f.Open()
@@ -106,7 +106,7 @@ func (f *Forks) Open() *chain.Fork { return f.open.Load() }
 // It ignores any while another is open. It fails if the evidence is false.
 func (f *Forks) Record(fork *chain.Fork) error {
 	if fork.First.Certificate == nil || fork.Second.Certificate == nil {
-		return fork.Verify(f.replica.Network())
+		return fork.Verify(f.chain.Network())
 	}
 	if f.isRetired(&fork.Second) && f.holds(&fork.Second) {
 		fork = &chain.Fork{First: fork.Second, Second: fork.First}
@@ -120,7 +120,7 @@ func (f *Forks) Record(fork *chain.Fork) error {
 // isRetired reports whether the proof's epoch is resolved, or a committee has followed it of which its voters were no majority.
 // A restart retires none, since it keeps a voter of every majority. The proof need not have been verified.
 func (f *Forks) isRetired(p *chain.LockProof) bool {
-	network := f.replica.Network()
+	network := f.chain.Network()
 	signed := network.CommitteeOf(epochOf(p))
 	return f.resolvedSince(p) || slices.ContainsFunc(network.Committees(), func(c *chain.Committee) bool {
 		return c.Epoch > epochOf(p) && (signed == nil || !c.Restarted() && seatsIn(c, votersOf(signed, p.Certificate)) < c.Quorum())
@@ -162,7 +162,7 @@ func (f *Forks) haltOn(fork *chain.Fork) error {
 	if !f.isNews(fork) {
 		return nil
 	}
-	if err := fork.Verify(f.replica.Network()); err != nil {
+	if err := fork.Verify(f.chain.Network()); err != nil {
 		return err
 	}
 	f.mu.Lock()
@@ -170,7 +170,7 @@ func (f *Forks) haltOn(fork *chain.Fork) error {
 	if f.isNews(fork) {
 		f.save(store.Forks, &f.evidence, fork)
 		f.open.Store(fork)
-		_ = f.replica.store.Sync()
+		_ = f.chain.store.Sync()
 	}
 	return nil
 }
@@ -181,17 +181,17 @@ func (f *Forks) note(fork *chain.Fork) error {
 	isKnown := func() bool {
 		return slices.ContainsFunc(f.Noted(), func(known *chain.Fork) bool { return earlier(known) == earlier(fork) })
 	}
-	if !f.isNews(fork) || isKnown() || f.replica.Network().ForcedSince(earlier(fork)) {
+	if !f.isNews(fork) || isKnown() || f.chain.Network().ForcedSince(earlier(fork)) {
 		return nil
 	}
-	if err := fork.Verify(f.replica.Network()); err != nil {
+	if err := fork.Verify(f.chain.Network()); err != nil {
 		return err
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if !isKnown() {
 		f.save(store.NotedForks, &f.noted, fork)
-		_ = f.replica.store.Sync()
+		_ = f.chain.store.Sync()
 	}
 	return nil
 }
@@ -199,7 +199,7 @@ func (f *Forks) note(fork *chain.Fork) error {
 // save adds evidence to a list. A failure of the store stops the node by way of Store.Err.
 func (f *Forks) save(table store.Table, list *atomic.Pointer[[]*chain.Fork], fork *chain.Fork) {
 	before := *list.Load()
-	_ = f.replica.store.Write([]store.Change{{Key: store.Key{Table: table, N: uint64(len(before))}, Value: fork.Append(nil)}})
+	_ = f.chain.store.Write([]store.Change{{Key: store.Key{Table: table, N: uint64(len(before))}, Value: fork.Append(nil)}})
 	list.Store(new(append(slices.Clip(before), fork)))
 }
 
@@ -209,7 +209,7 @@ func (f *Forks) checkEpochs(known, next *chain.Network) error {
 	if restart := next.LastRestart(); restart != nil && restart.Epoch > known.Epoch {
 		return nil
 	}
-	first, locked := next.Committees()[len(known.Committees())], &f.replica.published.Load().tip(chain.Locked).Header
+	first, locked := next.Committees()[len(known.Committees())], &f.chain.published.Load().tip(chain.Locked).Header
 	base := &first.Base
 	conflicts := f.Contradicts(base.Seq, base.Hash)
 	// Slots rise along a chain, so a base that is further and yet older than our lock is on another.
@@ -268,14 +268,14 @@ func (f *Forks) holds(p *chain.LockProof) bool {
 
 // LockedAt returns the hash that the locked chain has at a seq, if the replica knows it.
 func (f *Forks) LockedAt(seq uint64) (hash chain.Hash, ok bool) {
-	v := f.replica.published.Load()
+	v := f.chain.published.Load()
 	if seq > v.locked {
 		return hash, false
 	}
-	if own, ok := v.ancestry.With(f.replica.sealPath.Load()).Hash(seq); ok {
+	if own, ok := v.ancestry.With(f.chain.sealPath.Load()).Hash(seq); ok {
 		return own, true
 	}
-	own, err := f.replica.header(v, seq)
+	own, err := f.chain.header(v, seq)
 	if err != nil {
 		return hash, false
 	}
@@ -294,7 +294,7 @@ func (f *Forks) Check(theirs *chain.LockProof) error {
 
 // NoteAhead remembers a certificate, from anyone, if it is true and beyond all that the node knows to be locked.
 func (f *Forks) NoteAhead(c *chain.Certificate) {
-	if c.Seq <= max(f.replica.published.Load().locked, f.LockedElsewhere()) || c.ByRestart() || f.replica.Network().VerifyCertificate(c) != nil {
+	if c.Seq <= max(f.chain.published.Load().locked, f.LockedElsewhere()) || c.ByRestart() || f.chain.Network().VerifyCertificate(c) != nil {
 		return
 	}
 	f.mu.Lock()
@@ -307,7 +307,7 @@ func (f *Forks) NoteAhead(c *chain.Certificate) {
 // LockedElsewhere returns the seq of that certificate, or 0 if there is none that the node's epochs allow. To go on from less would fork the chain.
 func (f *Forks) LockedElsewhere() uint64 {
 	if c := f.ahead.Load(); c != nil && f.Open() == nil { // After a fork it may be the other side's.
-		if _, err := f.replica.Network().CommitteeFor(c.Term, c.Seq, c.Hash); err == nil {
+		if _, err := f.chain.Network().CommitteeFor(c.Term, c.Seq, c.Hash); err == nil {
 			return c.Seq
 		}
 	}
@@ -317,7 +317,7 @@ func (f *Forks) LockedElsewhere() uint64 {
 // CheckAnchor is Check for an anchor that has a certificate, and perhaps no headers.
 // It compares the latest partial block that both the anchor and the locked chain name.
 func (f *Forks) CheckAnchor(anchor chain.Anchor) error {
-	locked, certificate := f.replica.published.Load().locked, anchor.Certificate
+	locked, certificate := f.chain.published.Load().locked, anchor.Certificate
 	if certificate.Seq <= locked {
 		return f.Check(&chain.LockProof{
 			Ancestor: chain.Ancestor{Seq: certificate.Seq, Hash: certificate.Hash}, Anchor: chain.Anchor{Certificate: certificate},
@@ -333,7 +333,7 @@ func (f *Forks) CheckAnchor(anchor chain.Anchor) error {
 
 // conflict records two proofs that differ at one seq. Ours is nil if the replica no longer has what it takes.
 func (f *Forks) conflict(ours, theirs *chain.LockProof) error {
-	if err := theirs.VerifyInEpoch(f.replica.Network()); err != nil {
+	if err := theirs.VerifyInEpoch(f.chain.Network()); err != nil {
 		return err
 	}
 	if ours != nil {
@@ -345,7 +345,7 @@ func (f *Forks) conflict(ours, theirs *chain.LockProof) error {
 
 // Prove returns proof of what the replica has locked at a seq, if it has what that takes.
 func (f *Forks) Prove(seq uint64) (*chain.LockProof, bool) {
-	v := f.replica.published.Load()
+	v := f.chain.published.Load()
 	if ancestor, ok := v.ancestry.Prove(seq, v.locked); ok {
 		return &chain.LockProof{Ancestor: *ancestor, Anchor: v.lockAnchor}, true
 	}
@@ -360,7 +360,7 @@ func (f *Forks) proveByHeaders(v *view, seq uint64) (*chain.LockProof, bool) {
 	anchor := v.lockAnchor
 	if seq < v.locked {
 		var err error
-		if anchor, err = f.replica.anchor(v, seq, seq); err != nil {
+		if anchor, err = f.chain.anchor(v, seq, seq); err != nil {
 			return nil, false
 		}
 	}

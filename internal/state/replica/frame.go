@@ -115,7 +115,7 @@ func (bs *Blocks) decode(parent *Executed, h *chain.Header, data []byte, runLeng
 	if root != h.Receipts {
 		return Decoded{}, fmt.Errorf("%w: the receipts of partial block %d differ from its header", chain.ErrMalformed, h.Seq)
 	}
-	if committee := bs.network().CommitteeOf(h.Term.Epoch()); committee != nil { // Otherwise the header is refused.
+	if committee := bs.Network().CommitteeOf(h.Term.Epoch()); committee != nil { // Otherwise the header is refused.
 		if err := h.CheckCommitments(f.Receipts, committee.Version()); err != nil {
 			return Decoded{}, err
 		}

@@ -34,7 +34,7 @@ func FuzzCursor(f *testing.F) {
 	for range 20 {
 		grow(network, node, 1)
 		node.Propose()
-		f.Add(node.Feed.End().String())
+		f.Add(node.End().String())
 		node.Fork(node.Locked().Header.Seq)
 	}
 	node.Propose()

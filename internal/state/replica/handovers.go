@@ -16,7 +16,7 @@ const handoversOffered = 8
 
 // Handovers gathers the votes by which each committee hands the sealing over to the next. Any goroutine may use it.
 type Handovers struct {
-	replica *Reader
+	chain *Chain
 	// mu is held to replace byEpoch.
 	mu      sync.Mutex
 	byEpoch atomic.Pointer[map[chain.Epoch]*chain.Handover]
@@ -44,7 +44,7 @@ func (hs *Handovers) SeekPathFrom(seq uint64, hash chain.Hash) {
 
 // lastLock returns where a path must begin, and whether the disk lacks that.
 func (hs *Handovers) lastLock() (lock chain.Ballot, lost bool) {
-	lock = hs.replica.Tip(chain.Locked).Ballot()
+	lock = hs.chain.Tip(chain.Locked).Ballot()
 	if sought := hs.sought.Load(); sought != nil && sought.Seq > lock.Seq {
 		return *sought, true
 	}
@@ -54,7 +54,7 @@ func (hs *Handovers) lastLock() (lock chain.Ballot, lost bool) {
 // FoundPath reports whether the disk lacks the lock of SeekPathFrom, and the latest epoch is known to descend from that.
 func (hs *Handovers) FoundPath() bool {
 	lock, lost := hs.lastLock()
-	return lost && hs.descends(&hs.replica.Network().Base, lock)
+	return lost && hs.descends(&hs.chain.Network().Base, lock)
 }
 
 // Seeking returns the seq of that lock while neither the disk nor a path has it, or else 0.
@@ -70,7 +70,7 @@ func (hs *Handovers) TakePath(path *chain.Ancestor) {
 	if lock, _ := hs.lastLock(); path.Hash != lock.Hash {
 		return
 	}
-	all := hs.replica.Network().Committees()
+	all := hs.chain.Network().Committees()
 	if next := slices.IndexFunc(all, func(c *chain.Committee) bool { return c.Base.Seq > path.Seq }); next >= 0 && path.Of(&all[next].Base) {
 		hs.descent.Store(&descent{path.Hash, all[next]})
 	}
@@ -79,7 +79,7 @@ func (hs *Handovers) TakePath(path *chain.Ancestor) {
 // LeadsTo reports whether the node's chain has the base of an epoch, or is known to be the beginning of one that does.
 // A validator that has lost its seat is given no more blocks, so it may have missed the last of its epoch.
 func (hs *Handovers) LeadsTo(base *chain.Header) bool {
-	if head, _ := hs.replica.Epochs.LogEnd(); hs.replica.seals.HasLocked(base) || head.Header.Hash == base.Hash {
+	if head, _ := hs.chain.Epochs.LogEnd(); hs.chain.seals.HasLocked(base) || head.Header.Hash == base.Hash {
 		return true
 	}
 	lock, _ := hs.lastLock()
@@ -87,20 +87,20 @@ func (hs *Handovers) LeadsTo(base *chain.Header) bool {
 }
 
 func (hs *Handovers) descends(base *chain.Header, lock chain.Ballot) bool {
-	if slices.ContainsFunc(hs.replica.Network().Committees()[1:], func(c *chain.Committee) bool { return c.Base.Hash == lock.Hash }) {
+	if slices.ContainsFunc(hs.chain.Network().Committees()[1:], func(c *chain.Committee) bool { return c.Base.Hash == lock.Hash }) {
 		return base.Seq >= lock.Seq
 	}
 	d := hs.descent.Load()
 	if d == nil || d.lock != lock.Hash || base.Seq < d.epoch.Base.Seq {
 		return false
 	}
-	same := hs.replica.Network().CommitteeOf(d.epoch.Epoch)
+	same := hs.chain.Network().CommitteeOf(d.epoch.Epoch)
 	return same != nil && same.Base.Hash == d.epoch.Base.Hash
 }
 
-func (hs *Handovers) load(r *Reader) error {
+func (hs *Handovers) load(r *Chain) error {
 	all := map[chain.Epoch]*chain.Handover{}
-	hs.replica = r
+	hs.chain = r
 	hs.byEpoch.Store(&all)
 	for _, c := range r.Network().NeedingHandovers() {
 		h, err := load[chain.Handover](r.folder, store.Handovers, uint64(c.Epoch))
@@ -127,7 +127,7 @@ func (hs *Handovers) Incomplete() chain.Handovers { return hs.incomplete(handove
 func (hs *Handovers) AllIncomplete() chain.Handovers { return hs.incomplete(math.MaxInt) }
 
 func (hs *Handovers) incomplete(most int) (list chain.Handovers) {
-	network := hs.replica.Network()
+	network := hs.chain.Network()
 	for _, c := range network.NeedingHandovers() {
 		if h := hs.To(c.Epoch); len(list) < most && network.VotesLacking(h) > 0 {
 			list = append(list, h)
@@ -146,7 +146,7 @@ func (hs *Handovers) Lacking() *chain.Handover {
 
 // After returns the handovers after an epoch, as far as all are complete.
 func (hs *Handovers) After(epoch chain.Epoch) (list chain.Handovers) {
-	network := hs.replica.Network()
+	network := hs.chain.Network()
 	for _, c := range network.NeedingHandovers() {
 		if h := hs.To(c.Epoch); network.VotesLacking(h) > 0 {
 			break
@@ -159,7 +159,7 @@ func (hs *Handovers) After(epoch chain.Epoch) (list chain.Handovers) {
 
 // Latest returns the last few handovers, complete or not.
 func (hs *Handovers) Latest() (list chain.Handovers) {
-	all := hs.replica.Network().NeedingHandovers()
+	all := hs.chain.Network().NeedingHandovers()
 	for _, c := range all[max(len(all)-handoversOffered, 0):] {
 		list = append(list, hs.To(c.Epoch))
 	}
@@ -177,7 +177,7 @@ func (hs *Handovers) Take(offered ...*chain.Handover) error {
 }
 
 func (hs *Handovers) take(offered *chain.Handover) error {
-	network, known := hs.replica.Network(), hs.To(offered.Epoch)
+	network, known := hs.chain.Network(), hs.To(offered.Epoch)
 	news := offered.Without(known)
 	if network.CommitteeOf(offered.Epoch) == nil || len(news.Votes) == 0 && news.Waiver == nil {
 		return nil
@@ -195,7 +195,7 @@ func (hs *Handovers) take(offered *chain.Handover) error {
 	if len(merged.Votes) >= signers.Supermajority() {
 		merged.Waiver = nil
 	}
-	if err := hs.replica.store.Write([]store.Change{{Key: store.Key{Table: store.Handovers, N: uint64(merged.Epoch)}, Value: merged.Append(nil)}}); err != nil {
+	if err := hs.chain.store.Write([]store.Change{{Key: store.Key{Table: store.Handovers, N: uint64(merged.Epoch)}, Value: merged.Append(nil)}}); err != nil {
 		return err
 	}
 	all := maps.Clone(*hs.byEpoch.Load())

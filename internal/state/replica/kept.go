@@ -17,15 +17,15 @@ type Kept struct {
 }
 
 // Kept fails with ErrEnded while the node knows of no successor, and then with ErrLacksBase until it has locked the base.
-func (e *Ending) Kept() (*Kept, error) {
-	base := e.Base()
+func (r *Reader) Kept() (*Kept, error) {
+	base := r.ending.Base()
 	if base == nil {
 		return nil, ErrEnded
 	}
-	if own, ok := e.replica.forks.LockedAt(base.Seq); !ok || own != base.Hash {
+	if own, ok := r.forks.LockedAt(base.Seq); !ok || own != base.Hash {
 		return nil, ErrLacksBase
 	}
-	return &Kept{e.replica, base}, nil
+	return &Kept{r, base}, nil
 }
 
 // Base returns the last partial block that is kept.

@@ -21,7 +21,7 @@ const framesAhead = 16
 func Open(g *genesis.Genesis, s *store.Store, o Options) (*Writer, error) {
 	o.CheckpointEvery = cmp.Or(o.CheckpointEvery, 60)
 	r := &Writer{Reader: newReader(&folder{genesis: g, store: s, options: o})}
-	r.download.snapshots = r.Snapshots
+	r.Chain, r.download.snapshots = r.Reader.Chain, r.Snapshots
 	stored, err := r.committedProgress()
 	if err != nil {
 		return nil, err
@@ -38,7 +38,7 @@ func Open(g *genesis.Genesis, s *store.Store, o Options) (*Writer, error) {
 		return nil, err
 	}
 	locked = cmp.Or(locked, &g.Network.Origin().Header)
-	if err = cmp.Or(r.checkSpans(stored), r.forks.load(r.Reader), r.ending.load(r.Reader), r.seals.load(r.Reader), r.loadTransferLists(), r.loadCheckpoint()); err == nil {
+	if err = cmp.Or(r.checkSpans(stored), r.loadGuards(), r.loadTransferLists(), r.loadCheckpoint()); err == nil {
 		err = r.replay(stored.locked, locked.StateBlock)
 	}
 	if err != nil {
@@ -93,12 +93,7 @@ func (o *Options) hashesKept() uint64 {
 
 // startAt makes a ledger's block the whole chain in memory. At the genesis, the head is empty.
 func (r *Writer) startAt(l *ledger.Ledger, b backlog, from *snapshotHead) {
-	v := &r.draft
-	r.ancestry.Start(from.ancestors)
-	r.ancestry.Append(b.base.Hash)
-	v.lockAnchor = from.anchor
-	v.entries = []entry{{Executed: &Executed{Frame: chain.Frame{Header: b.base}, layer: l.Base(), ancestors: from.ancestors.Accumulator()}}}
-	v.final, v.locked, v.shown, v.term = b.base.Seq, b.base.Seq, b.base.Seq, b.base.Term
+	r.start(&Executed{Frame: chain.Frame{Header: b.base}, governance: l.Base().Governance(), layer: l.Base()}, from.ancestors, from.anchor)
 	r.backlog, r.Snapshots.captured = b, nil
 	r.ledgerMu.Lock()
 	defer r.ledgerMu.Unlock()

@@ -2,6 +2,9 @@
 // frames and certificates, their history on disk, and the feed of events.
 // Validators and read nodes run the same replica.
 //
+// It has two halves. A [Chain] has the headers, and all else that needs no ledger. A [Reader] adds the
+// ledger, and the receipts, whose encoding rests on it. Give a caller the Chain if that is enough.
+//
 // It has no sockets, clocks or goroutines. One goroutine holds the [Writer], whose
 // calls change the replica. They Put into the store, and that goroutine Commits, so
 // that its own rows go in the same batch. It has already checked signatures and
@@ -11,13 +14,11 @@ package replica
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"kestrel/chain"
-	"kestrel/internal/state/ancestry"
 	"kestrel/internal/state/ledger"
 	"kestrel/internal/state/receiptblock"
 	"kestrel/internal/state/store"
@@ -77,7 +78,9 @@ const (
 // An Executed is a partial block with the ledger that it leads to. Once adopted, it must not change.
 type Executed struct {
 	chain.Frame
-	layer *ledger.Layer
+	// governance is all that a [Chain] asks of the ledger, to see where an epoch ends.
+	governance *chain.Governance
+	layer      *ledger.Layer
 	// parties saves finding the accounts again, to encode the frame.
 	parties []ledger.Parties
 	// runs is that encoding, once the frame is adopted. Frames that were loaded from the disk have none.
@@ -91,13 +94,12 @@ func (e *Executed) lineage() chain.Accumulator { return e.ancestors.With(e.Heade
 
 // Governance returns the state that acts have left after this partial block.
 // It is the parent's very pointer, unless an act has executed here.
-func (e *Executed) Governance() *chain.Governance { return e.layer.Governance() }
+func (e *Executed) Governance() *chain.Governance { return e.governance }
 
 // A Reader answers questions about a node's copy of the chain. Any goroutine may use it.
 // It only holds the parts together, and reads the ledger. Give a caller the part that it needs.
 type Reader struct {
 	*Blocks
-	Epochs    *Epochs
 	Feed      *Feed
 	Payments  *Payments
 	Bodies    *Bodies
@@ -105,36 +107,30 @@ type Reader struct {
 	Snapshots *Snapshots
 	Absences  *Absences
 
-	forks  Forks
-	ending Ending
-	seals  Seals
 	proofs proofQueue
 }
 
 func newReader(f *folder) *Reader {
-	r := &Reader{Blocks: &Blocks{folder: f}}
-	r.Epochs = &Epochs{folder: f, blocks: r.Blocks, forks: &r.forks, ending: &r.ending}
+	r := &Reader{Blocks: &Blocks{Chain: newChain(f)}}
 	r.Feed = &Feed{folder: f, blocks: r.Blocks, forks: &r.forks, epochs: r.Epochs}
 	r.Payments = &Payments{folder: f, blocks: r.Blocks, feed: r.Feed, finalRecord: r.RecordsAt(chain.Final)}
 	r.Bodies = &Bodies{folder: f, blocks: r.Blocks}
 	r.History = &History{folder: f, blocks: r.Blocks, bodies: r.Bodies, forks: &r.forks}
 	r.Snapshots = &Snapshots{folder: f, blocks: r.Blocks, forks: &r.forks, epochs: r.Epochs, saveMu: make(chan struct{}, 1)}
 	r.Absences = &Absences{replica: r}
-	r.network = r.Epochs.network
 	return r
 }
 
 // A Writer changes a node's copy of the chain. It belongs to one goroutine, which gives all others only the Reader.
 type Writer struct {
 	*Reader
+	chainWriter
 
 	// executing keeps a chore from changing the ledger's base under an execution. If that held
 	// ledgerMu instead, every reader would queue behind the chore until the execution is over.
 	executing sync.Mutex
 	hurrying  atomic.Bool
 
-	draft    view
-	ancestry *ancestry.Log
 	backlog  backlog
 	download Download
 	indexed  uint64 // see progress
@@ -143,31 +139,6 @@ type Writer struct {
 	encoded  []byte         // scratch space
 	leaves   []chain.Hash   // likewise
 }
-
-// Head returns the latest adopted partial block, shown or not.
-func (r *Writer) Head() *Executed { return r.draft.entries[len(r.draft.entries)-1].Executed }
-
-// Locked returns the latest locked partial block.
-func (r *Writer) Locked() *Executed { return r.At(r.draft.locked) }
-
-// Final returns the partial block that closes the latest final block.
-func (r *Writer) Final() *Executed { return r.At(r.draft.final) }
-
-// At returns a partial block from Final to Head, or nil.
-func (r *Writer) At(seq uint64) *Executed {
-	if seq < r.draft.final || seq > r.Head().Header.Seq {
-		return nil
-	}
-	return r.draft.entry(seq).Executed
-}
-
-// Ancestry returns the hashes of the locked chain.
-func (bs *Blocks) Ancestry() *ancestry.Tree {
-	return bs.published.Load().ancestry.With(bs.sealPath.Load())
-}
-
-// AncestryLog is for fetching the hashes that a snapshot skipped.
-func (r *Writer) AncestryLog() *ancestry.Log { return r.ancestry }
 
 // Execute runs the payments of an epoch and a slot on top of parent, which is Final or descends from it, adopted or
 // not. It keeps the receipts and overwrites their outcomes, and changes nothing else.
@@ -190,6 +161,7 @@ func (r *Writer) ExecuteSubBlocks(parent *Executed, epoch chain.Epoch, slot chai
 func (r *Writer) execute(parent *Executed, epoch chain.Epoch, slot chain.Slot, receipts []chain.Receipt, all Prepared) *Executed {
 	executed := &Executed{parties: all.parties, ancestors: parent.lineage()}
 	executed.layer = r.ledger.Execute(parent.layer, r.Epochs.committeeOf(epoch), slot, receipts, all.parties)
+	executed.governance = executed.layer.Governance()
 	executed.Receipts, executed.Header.Ancestors = receipts, executed.ancestors.Root()
 	executed.Header.Count, executed.Header.Receipts = uint32(len(receipts)), r.receiptsRoot(all, receipts)
 	return executed
@@ -197,23 +169,6 @@ func (r *Writer) execute(parent *Executed, epoch chain.Epoch, slot chain.Slot, r
 
 // Protocol returns the version under which the partial block was executed.
 func (e *Executed) Protocol() chain.Protocol { return e.layer.Protocol() }
-
-// CheckLink fails unless a header may follow parent. It does not check the proposer's signature.
-func (r *Writer) CheckLink(parent *Executed, header *chain.Header) error {
-	if err := header.Follows(&parent.Header); err != nil {
-		return err
-	}
-	if committee := r.Network().CommitteeOf(header.Term.Epoch()); committee != nil && committee.Protocol > r.Epochs.Protocol() {
-		return fmt.Errorf("%w: %w", chain.ErrEpoch, ErrOutdated)
-	}
-	if parent.EndsEpoch() && header.Term.Epoch() == parent.Header.Term.Epoch() {
-		return fmt.Errorf("%w: partial block %d is after the end of its epoch", chain.ErrLink, header.Seq)
-	}
-	if header.Ancestors != parent.lineage().Root() {
-		return fmt.Errorf("%w: partial block %d has other ancestors", chain.ErrLink, header.Seq)
-	}
-	return nil
-}
 
 // Verify is Execute for a frame whose receipts are known to be those of its header, and saves hashing the receipts again. It fails, leaving
 // the frame as it was, if CheckLink does, or with ledger.ErrFalseReceipt unless every outcome is true.
@@ -243,7 +198,7 @@ func (r *Writer) VerifyDecoded(parent *Executed, frame Decoded) (*Executed, erro
 	if err != nil {
 		return nil, fmt.Errorf("partial block %d: %w", frame.Header.Seq, err)
 	}
-	return &Executed{Frame: *frame.Frame, layer: layer, parties: parties, ancestors: parent.lineage()}, nil
+	return &Executed{Frame: *frame.Frame, governance: layer.Governance(), layer: layer, parties: parties, ancestors: parent.lineage()}, nil
 }
 
 // Adopt makes a child of Head the head. Readers see it after Show.
@@ -258,58 +213,10 @@ func (r *Writer) Adopt(executed *Executed) {
 }
 
 func (r *Writer) extend(executed *Executed) {
-	head := r.Head()
-	if executed.Header.Parent != head.Header.Hash || executed.Header.Seq != head.Header.Seq+1 || !executed.layer.Follows(head.layer) {
-		panic(fmt.Sprintf("replica: partial block %d does not follow the head, %d", executed.Header.Seq, head.Header.Seq))
+	if !executed.layer.Follows(r.Head().layer) {
+		panic(fmt.Sprintf("replica: partial block %d was not executed on the head", executed.Header.Seq))
 	}
-	v := &r.draft
-	v.entries = append(v.entries, entry{Executed: executed})
-	r.head.Store(executed)
-	v.revoked = slices.DeleteFunc(v.revoked, func(old revokedFrame) bool { return old.Header.Hash == executed.Header.Hash })
-}
-
-// Revoke drops the partial blocks above seq to, which a proposer of this term has replaced.
-func (r *Writer) Revoke(to uint64, term chain.Term) {
-	v := &r.draft
-	if to < v.locked {
-		panic(fmt.Sprintf("replica: revoking to partial block %d, but %d is locked", to, v.locked))
-	}
-	if to >= r.Head().Header.Seq {
-		return
-	}
-	for _, executed := range r.dropAbove(to) {
-		// A copy of the frame lets go of the ledger's layer.
-		v.revoked = append(v.revoked, revokedFrame{Frame: new(executed.Frame), by: term})
-	}
-	v.revoked = slices.Delete(v.revoked, 0, max(len(v.revoked)-keptRevoked, 0))
-	v.term = max(v.term, term)
-	r.publish()
-}
-
-func (r *Writer) dropAbove(to uint64) (dropped []*Executed) {
-	v := &r.draft
-	for seq := to + 1; seq <= r.Head().Header.Seq; seq++ {
-		executed := r.At(seq)
-		dropped = append(dropped, executed)
-		r.deleteFrame(&executed.Header)
-		if executed.Header.Part == 1 {
-			r.store.Delete(store.Blocks, executed.Header.Block)
-		}
-	}
-	v.entries = slices.Delete(v.entries, len(v.entries)-len(dropped), len(v.entries))
-	v.shown = min(v.shown, to)
-	return dropped
-}
-
-// Show lets readers see the chain up to seq.
-func (r *Writer) Show(seq uint64) {
-	if seq > r.Head().Header.Seq {
-		panic(fmt.Sprintf("replica: showing partial block %d, which is not adopted", seq))
-	}
-	if seq > r.draft.shown {
-		r.draft.show(seq)
-		r.publish()
-	}
+	r.link(executed)
 }
 
 // Lock locks and shows the chain up to a verified certificate's partial block, and finalizes
@@ -330,39 +237,15 @@ func (r *Writer) Lock(c *chain.Certificate) {
 }
 
 func (r *Writer) lock(c *chain.Certificate) {
-	v := &r.draft
-	for seq := v.locked + 1; seq <= c.Seq; seq++ {
+	for seq := r.draft.locked + 1; seq <= c.Seq; seq++ {
 		executed := r.At(seq)
-		r.ancestry.Append(executed.Header.Hash)
-		r.Snapshots.payments += int(executed.Header.Count)
-		if executed.Header.Closes {
-			v.final = seq
+		if r.Snapshots.payments += int(executed.Header.Count); executed.Header.Closes {
 			r.backlog.unmerged = append(r.backlog.unmerged, executed)
 		}
 	}
-	r.beginEpoch(c)
 	r.download.discardThrough(c.Seq)
-	v.locked, v.entry(c.Seq).certificate = c.Seq, c
-	v.lockAnchor = chain.Anchor{Headers: []chain.Header{v.entry(c.Seq).Header}, Certificate: c}
-	v.show(c.Seq)
-	v.entries = slices.Delete(v.entries, 0, max(int(v.final-v.first())-recentFrames, 0))
-	r.publish()
+	r.lockThrough(c)
 	for len(r.backlog.unmerged) > maxUnmerged {
 		r.hurry()
 	}
 }
-
-// publish lets readers see the draft, and wakes those that wait.
-func (r *Writer) publish() {
-	r.head.Store(r.Head())
-	v := r.draft
-	v.entries, v.revoked, v.history = slices.Clone(v.entries), slices.Clone(v.revoked), slices.Clone(v.history)
-	v.ancestry, v.changed = r.ancestry.Tree(), make(chan struct{})
-	if old := r.published.Swap(&v); old != nil {
-		close(old.changed)
-	}
-}
-
-// Changed returns a channel that is closed at the next change that readers can see.
-// Take it before looking, so that no change slips in between.
-func (bs *Blocks) Changed() <-chan struct{} { return bs.published.Load().changed }

@@ -82,7 +82,7 @@ func TestRevocationListsItsReceiptsAndWaitsAtANodeThatIsBehind(t *testing.T) {
 	behind.Follow(node)
 	node.Propose(purchase)
 	_, cursor := drain(node, node.Feed.Start())
-	if steps, _ := drain(behind, cursor); len(steps) > 0 || cursor != node.Feed.End() {
+	if steps, _ := drain(behind, cursor); len(steps) > 0 || cursor != node.End() {
 		t.Fatalf("a node that is behind said %v", steps)
 	}
 	node.Fork(1)

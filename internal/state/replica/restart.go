@@ -59,7 +59,7 @@ func (all *consents) Read(d *chain.Decoder) {
 // that needs has voted for it, and so the restart can never be completed. Nor would this node follow it.
 func (ep *Epochs) binds(c consent) bool {
 	latest := ep.network().Epoch
-	return !c.withdrawn && c.epoch > latest && (c.forced || latest <= c.During && ep.blocks.published.Load().locked <= c.Seq)
+	return !c.withdrawn && c.epoch > latest && (c.forced || latest <= c.During && ep.chain.published.Load().locked <= c.Seq)
 }
 
 // stoppedFor returns the latest consent that binds the validator, or the zero value.
@@ -128,7 +128,7 @@ func (ep *Epochs) Withdraw(act *chain.Act, withdrawal chain.Signature, appointme
 // checkKeptConsent refuses a restart if the validator was freed from it, and has voted since. The submitter may have cancelled it
 // with an old copy of the key, after it was sent. Others may have locked those votes, and the restart cannot begin without this validator.
 func (ep *Epochs) checkKeptConsent(restart *chain.Committee) error {
-	given, head := ep.consentTo(restart.BegunBy()), &ep.blocks.head.Load().Header
+	given, head := ep.consentTo(restart.BegunBy()), &ep.chain.head.Load().Header
 	if given.withdrawn && given.Ballot != (chain.Ballot{}) && head.Ballot().Compare(given.Ballot) > 0 {
 		return fmt.Errorf("%w: the restart was cancelled here, and would undo partial block %d, for which this validator has voted since", chain.ErrEpochEnded, head.Seq)
 	}
@@ -157,7 +157,7 @@ func (ep *Epochs) wakeWatchers() {
 // that this validator has consented to, and any that its votes may have begun without its knowing.
 func (ep *Epochs) RestartEpoch() chain.Epoch {
 	taken := max(ep.network().Epoch, ep.Consented())
-	if ending := ep.blocks.head.Load().Ending(); ending != nil {
+	if ending := ep.chain.head.Load().Ending(); ending != nil {
 		taken = max(taken, ending.Epoch)
 	}
 	return taken + 1
@@ -345,13 +345,13 @@ func checkAddresses(now, next *chain.Network) error {
 
 // LogEnd returns the latest partial block that the node holds, whether or not it has locked or shown it, and the operators' succession after it.
 func (ep *Epochs) LogEnd() (*Executed, []*chain.Act) {
-	head := ep.blocks.head.Load()
+	head := ep.chain.head.Load()
 	return head, latestSuccession(ep.network(), head)
 }
 
 // LockedEnding returns the change of validators that has been locked, if its block has not.
 func (ep *Epochs) LockedEnding() *chain.SetValidators {
-	if locked := ep.blocks.published.Load().tip(chain.Locked); !locked.Header.Closes {
+	if locked := ep.chain.published.Load().tip(chain.Locked); !locked.Header.Closes {
 		return locked.Ending()
 	}
 	return nil
@@ -371,8 +371,8 @@ func (ep *Epochs) ForReaders() (*chain.Network, *chain.Certificate) {
 
 // votedLock returns the latest certificate above a seq that has votes, or nil. A restart or a successor locks its base without any.
 func (ep *Epochs) votedLock(above uint64) *chain.Certificate {
-	v := ep.blocks.published.Load()
-	for seq, lock := v.locked, v.lockAnchor.Certificate; seq > above && seq+maxUnvoted > v.locked; seq, lock = seq-1, ep.blocks.Certificate(seq-1) {
+	v := ep.chain.published.Load()
+	for seq, lock := v.locked, v.lockAnchor.Certificate; seq > above && seq+maxUnvoted > v.locked; seq, lock = seq-1, ep.chain.Certificate(seq-1) {
 		if lock != nil && !lock.ByRestart() {
 			return lock
 		}
@@ -385,7 +385,7 @@ const maxUnvoted = 512
 
 // AwaitsRestart reports whether the node has locked a partial block only for a restart that has not begun. No client could verify that lock.
 func (ep *Epochs) AwaitsRestart(seq uint64) bool {
-	lock := ep.blocks.published.Load().lockAnchor.Certificate
+	lock := ep.chain.published.Load().lockAnchor.Certificate
 	if lock == nil || !lock.ByRestart() || seq > lock.Seq || seq <= ep.network().Certified(lock).Seq {
 		return false
 	}

@@ -57,14 +57,14 @@ func (h *Halt) showsConflict(network *chain.Network) bool {
 
 // AsRival returns proof of our chain for a node that has locked up to a seq, or nil if there is none.
 func (f *Forks) AsRival(seq uint64) *Rival {
-	lock, ok := f.Prove(min(seq, f.replica.published.Load().locked))
+	lock, ok := f.Prove(min(seq, f.chain.published.Load().locked))
 	if !ok || lock.Certificate == nil {
 		return nil
 	}
-	own := f.replica.Epochs.Branch().Until(epochOf(lock))
+	own := f.chain.Epochs.Branch().Until(epochOf(lock))
 	rival := &Rival{Epochs: own.ProofsAfter(0), Lock: *lock}
 	if next := slices.IndexFunc(own.Committees(), func(c *chain.Committee) bool { return c.Base.Seq > lock.Seq }); next >= 0 {
-		if path, ok := f.replica.Ancestry().Prove(lock.Seq, own.Committees()[next].Base.Seq); ok {
+		if path, ok := f.chain.Ancestry().Prove(lock.Seq, own.Committees()[next].Base.Seq); ok {
 			rival.ToBase = *path
 		}
 	}
@@ -89,7 +89,7 @@ func (f *Forks) CheckHalt(halt *Halt) error {
 	if len(epochs) == 0 {
 		return f.Check(lock)
 	}
-	ours := f.replica.Network()
+	ours := f.chain.Network()
 	shared := sharedEpochs(ours, epochs)
 	if shared == ours || epochOf(lock) <= shared.Epoch || f.Halt() != nil || !f.Contradicts(lock.Seq, lock.Hash) && !halt.showsConflict(ours) {
 		return nil
@@ -122,9 +122,9 @@ func (f *Forks) haltOnRival(halt Halt, fork *chain.Fork) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if index, ok := f.openIndex(); ok {
-		_ = f.replica.store.Write([]store.Change{{Key: store.Key{Table: store.OtherSides, N: index}, Value: halt.Append(nil)}})
+		_ = f.chain.store.Write([]store.Change{{Key: store.Key{Table: store.OtherSides, N: index}, Value: halt.Append(nil)}})
 		f.halt.Store(&halt)
-		_ = f.replica.store.Sync()
+		_ = f.chain.store.Sync()
 	}
 	return nil
 }
@@ -135,7 +135,7 @@ func (f *Forks) loadHalt() error {
 	if !ok {
 		return nil
 	}
-	halt, err := load[Halt](f.replica.folder, store.OtherSides, index)
+	halt, err := load[Halt](f.chain.folder, store.OtherSides, index)
 	f.halt.Store(halt)
 	return err
 }

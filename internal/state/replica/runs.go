@@ -58,7 +58,7 @@ func (bs *Blocks) pastRows(f *chain.Frame, put func(store.Table, uint64, []byte)
 	frameRows(f, bs.encodeRuns(f, bs.resolvePast(f)), put)
 }
 
-func (r *Writer) deleteFrame(h *chain.Header) {
+func (r *chainWriter) deleteFrame(h *chain.Header) {
 	r.store.Delete(store.Headers, h.Seq)
 	for run := range rowCount(h) {
 		r.store.Delete(store.Receipts, runKey(h.Seq, run))

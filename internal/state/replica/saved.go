@@ -25,7 +25,7 @@ type SavedBlocks struct {
 
 // SavedIn returns those of a store.
 func (bs *Blocks) SavedIn(s *store.Store) (*SavedBlocks, error) {
-	other := &Blocks{folder: &folder{genesis: bs.genesis, store: s, options: bs.options}}
+	other := &Blocks{Chain: newChain(&folder{genesis: bs.genesis, store: s, options: bs.options})}
 	stored, err := other.committedProgress()
 	if err != nil {
 		return nil, err
@@ -54,7 +54,7 @@ func Summarize(g *genesis.Genesis, s *store.Store) (*Summary, error) {
 		err = r.Epochs.loadEpochs()
 	}
 	if err == nil {
-		err = cmp.Or(r.seals.load(r), r.ending.load(r))
+		err = cmp.Or(r.seals.load(r.Chain), r.ending.load(r.Chain))
 	}
 	if err != nil {
 		return nil, err
@@ -143,7 +143,7 @@ func (s *SavedBlocks) StoredReceipts(header *chain.Header) ([]byte, error) {
 // Certificate is as in Blocks.
 func (s *SavedBlocks) Certificate(seq uint64) *chain.Certificate {
 	c, err := load[chain.Certificate](s.blocks.folder, store.Certificates, seq)
-	if s.note(err) != nil || c == nil || c.ByRestart() && s.own.network().VerifyCertificate(c) != nil {
+	if s.note(err) != nil || c == nil || c.ByRestart() && s.own.Network().VerifyCertificate(c) != nil {
 		return nil
 	}
 	return c

@@ -30,7 +30,7 @@ const sealLag = 4
 type Seals struct {
 	Handovers Handovers
 
-	replica *Reader
+	chain *Chain
 	// mu is held to change the state.
 	mu    sync.Mutex
 	state atomic.Pointer[sealState]
@@ -44,10 +44,10 @@ type sealState struct {
 }
 
 // Seals returns the replica's seals.
-func (r *Reader) Seals() *Seals { return &r.seals }
+func (c *Chain) Seals() *Seals { return &c.seals }
 
-func (s *Seals) load(r *Reader) error {
-	s.replica = r
+func (s *Seals) load(r *Chain) error {
+	s.chain = r
 	seal, err1 := load[chain.Attestation](r.folder, store.Seals, sealRow)
 	pledges, err2 := load[chain.Attestation](r.folder, store.Seals, pledgesRow)
 	testimony, err3 := load[chain.Attestations](r.folder, store.Seals, testimonyRow)
@@ -67,7 +67,7 @@ func (s *Seals) save(row uint64, change func(*sealState) []byte) error {
 	if value == nil {
 		return nil
 	}
-	if err := s.replica.store.Write([]store.Change{{Key: store.Key{Table: store.Seals, N: row}, Value: value}}); err != nil {
+	if err := s.chain.store.Write([]store.Change{{Key: store.Key{Table: store.Seals, N: row}, Value: value}}); err != nil {
 		return err
 	}
 	next.superseded = make(chan struct{})
@@ -103,7 +103,7 @@ func (s *Seals) Take(seal *chain.Attestation) error {
 	if err := s.usable(seal); err != nil {
 		return err
 	}
-	if err := s.replica.Network().VerifySupermajority(seal, chain.StageSeal); err != nil {
+	if err := s.chain.Network().VerifySupermajority(seal, chain.StageSeal); err != nil {
 		return err
 	}
 	return s.Keep(seal)
@@ -111,11 +111,11 @@ func (s *Seals) Take(seal *chain.Attestation) error {
 
 // NeedsPath reports whether a seal is no older than the latest, and a snapshot has skipped the hashes that lead from it to the lock.
 func (s *Seals) NeedsPath(seal *chain.Attestation) bool {
-	locked := s.replica.Tip(chain.Locked).Seq
+	locked := s.chain.Tip(chain.Locked).Seq
 	if seal.Seq() < s.Latest().Seq() || seal.Seq() >= locked {
 		return false
 	}
-	_, proven := s.replica.Ancestry().Prove(seal.Seq(), locked)
+	_, proven := s.chain.Ancestry().Prove(seal.Seq(), locked)
 	return !proven
 }
 
@@ -124,7 +124,7 @@ func (s *Seals) TakePath(seal *chain.Attestation, path *chain.Ancestor, lock *ch
 	if path == nil || path.Seq != seal.Seq() || path.Hash != seal.Header.Hash || !s.HasLocked(lock) || !path.Of(lock) {
 		return fmt.Errorf("%w: no path leads from it to partial block %d", ErrUnsealable, lock.Seq)
 	}
-	if err := s.replica.Network().VerifySupermajority(seal, chain.StageSeal); err != nil {
+	if err := s.chain.Network().VerifySupermajority(seal, chain.StageSeal); err != nil {
 		return err
 	}
 	return s.save(sealPathRow, func(state *sealState) []byte {
@@ -132,7 +132,7 @@ func (s *Seals) TakePath(seal *chain.Attestation, path *chain.Ancestor, lock *ch
 			return nil
 		}
 		kept := &ancestry.Path{Ancestor: *path, Descendant: lock.Seq}
-		s.replica.sealPath.Store(kept)
+		s.chain.sealPath.Store(kept)
 		return kept.Append(nil)
 	})
 }
@@ -168,7 +168,7 @@ func (s *Seals) Keep(a *chain.Attestation) error {
 
 // HasLocked reports whether the replica knows that its locked chain has this partial block.
 func (s *Seals) HasLocked(h *chain.Header) bool {
-	own, ok := s.replica.forks.LockedAt(h.Seq)
+	own, ok := s.chain.forks.LockedAt(h.Seq)
 	return ok && own == h.Hash
 }
 
@@ -181,7 +181,7 @@ func (s *Seals) Prove(seq uint64, after chain.Epoch) (chain.SealProof, error) {
 		return proof, nil
 	}
 	var ok bool
-	if proof.Ancestor, ok = s.replica.Ancestry().Prove(seq, proof.Seal.Seq()); !ok {
+	if proof.Ancestor, ok = s.chain.Ancestry().Prove(seq, proof.Seal.Seq()); !ok {
 		return proof, fmt.Errorf("the hash of partial block %d is %w", seq, ErrPruned)
 	}
 	return proof, nil
@@ -189,10 +189,10 @@ func (s *Seals) Prove(seq uint64, after chain.Epoch) (chain.SealProof, error) {
 
 // Unsealed counts the final blocks that wait for a seal. Those of a version without seals do not.
 func (s *Seals) Unsealed() uint64 {
-	for _, c := range s.replica.Network().Committees() {
+	for _, c := range s.chain.Network().Committees() {
 		if c.Protocol.Rules().Seals {
 			done := max(s.Block(), c.Base.Block)
-			return max(s.replica.Tip(chain.Final).Block, done) - done
+			return max(s.chain.Tip(chain.Final).Block, done) - done
 		}
 	}
 	return 0
@@ -200,7 +200,7 @@ func (s *Seals) Unsealed() uint64 {
 
 // Paused says why the latest final blocks are not being sealed, or is empty if they are, or if their version has no seals.
 func (s *Seals) Paused() string {
-	network := s.replica.Network()
+	network := s.chain.Network()
 	switch lacking := s.Handovers.Lacking(); {
 	case s.Unsealed() <= sealLag:
 		return ""
@@ -218,10 +218,10 @@ func (s *Seals) Testimony() chain.Attestations {
 
 // SignReports returns what a validator that has forgotten nothing says of its Testimony. That is nothing before the chain's end, since it may yet seal more.
 func (s *Seals) SignReports(keys []chain.PrivateKey) (reports []api.Report) {
-	if s.replica.Ending().End() == nil {
+	if s.chain.Ending().End() == nil {
 		return nil
 	}
-	pledged, network := max(s.Latest().Seq(), s.Pledges().Seq()), s.replica.Network()
+	pledged, network := max(s.Latest().Seq(), s.Pledges().Seq()), s.chain.Network()
 	for _, key := range keys {
 		reports = append(reports, api.Report{Key: key.Public(), Pledged: pledged, Epoch: network.Epoch, Signature: key.Sign(chain.ReportDigest(network.ID, pledged, network.Committee))})
 	}
@@ -255,7 +255,7 @@ func (s *Seals) Equivocations() chain.Equivocations { return s.state.Load().equi
 
 // Culprits returns the keys that this evidence names.
 func (s *Seals) Culprits() (all []chain.Culprit) {
-	network := s.replica.Network()
+	network := s.chain.Network()
 	for _, e := range s.Equivocations() {
 		for _, culprit := range e.Suspects(network, network) {
 			if !slices.Contains(all, culprit) {
@@ -268,7 +268,7 @@ func (s *Seals) Culprits() (all []chain.Culprit) {
 
 // Accuse verifies evidence, from anyone, and keeps it if it names a new key.
 func (s *Seals) Accuse(e *chain.Equivocation) error {
-	network, known := s.replica.Network(), s.Culprits()
+	network, known := s.chain.Network(), s.Culprits()
 	if !slices.ContainsFunc(e.Suspects(network, network), func(c chain.Culprit) bool { return !slices.Contains(known, c) }) {
 		return nil
 	}
@@ -286,12 +286,12 @@ func (s *Seals) Accuse(e *chain.Equivocation) error {
 
 // Compare accuses those who have signed both for another chain and, no earlier, for this one. If the other is the later, its holder has the hashes to do so.
 func (s *Seals) Compare(theirs *chain.Attestation) error {
-	if !s.replica.forks.Contradicts(theirs.Seq(), theirs.Header.Hash) {
+	if !s.chain.forks.Contradicts(theirs.Seq(), theirs.Header.Hash) {
 		return nil
 	}
 	for _, ours := range s.Testimony() {
 		e := &chain.Equivocation{First: *theirs, Second: *ours}
-		if e.Ancestor, _ = s.replica.Ancestry().Prove(theirs.Seq(), ours.Seq()); e.Conflicts() {
+		if e.Ancestor, _ = s.chain.Ancestry().Prove(theirs.Seq(), ours.Seq()); e.Conflicts() {
 			if err := s.Accuse(e); err != nil {
 				return err
 			}

@@ -134,7 +134,7 @@ func (hs *History) hashSeconds(from, indexed, until chain.Slot) {
 	bs.ledgerMu.RLock()
 	indexedThrough := min((until - 1).ClosedThrough(), bs.ledger.ForgottenThrough())
 	bs.ledgerMu.RUnlock()
-	t := bs.secondsTree(bs.network().ProvenFrom(), indexedThrough)
+	t := bs.secondsTree(bs.Network().ProvenFrom(), indexedThrough)
 	lowest := max(uint64(from.Second())+1, t.first)
 	t.whole = func(s prints.Span) bool { return max(s.First, t.first) >= lowest }
 	t.budget = math.MaxInt

@@ -33,7 +33,7 @@ func undoneInTheRestartsEpoch(t *testing.T, proposer chain.Validator) (revoked b
 	expectError(t, "the restart", laggard.Epochs.Learn(kept.Network().ProofsAfter(0)...), nil)
 	laggard.Follow(kept)
 	kept.Finalize()
-	if _, undone := laggard.Feed.Undone(kept.Feed.End()); undone {
+	if _, undone := laggard.Feed.Undone(kept.End()); undone {
 		t.Fatal("a cursor that is merely ahead counts as undone")
 	}
 	answer, err := kept.Payments.PaymentSince(shown, network.ID(purchase), 0, false)

@@ -36,7 +36,7 @@ func (s *SavedBlocks) FindBlockEnd(atMost uint64) {
 	if atMost == 0 || !s.blocks.store.IsUnplaced(store.Headers, atMost) {
 		return
 	}
-	s.blocks.store.Probe(store.Headers, atMost, be.AppendUint64(nil, atMost), headerAtSeq(func(h *chain.Header) bool { return s.own.network().VerifyHeader(h) == nil }))
+	s.blocks.store.Probe(store.Headers, atMost, be.AppendUint64(nil, atMost), headerAtSeq(func(h *chain.Header) bool { return s.own.Network().VerifyHeader(h) == nil }))
 	for h, err := s.Header(atMost); err == nil && !h.Closes && h.Seq > 1; h, err = s.Header(h.Seq - 1) {
 		s.FindHeader(h.Seq-1, h.Parent)
 	}
@@ -93,7 +93,7 @@ func (s *SavedBlocks) findWhole(h *chain.Header) {
 func (s *SavedBlocks) ownersSigned(whole *chain.Whole) bool {
 	var batch chain.Batch
 	for _, sub := range whole.SubBlocks {
-		owner, err := s.own.network().OwnerOf(sub)
+		owner, err := s.own.Network().OwnerOf(sub)
 		if err != nil {
 			return false
 		}
@@ -107,7 +107,7 @@ func (s *SavedBlocks) findCertificate(h *chain.Header) {
 	s.blocks.store.Search(store.Certificates, h.Seq, h.Seq, h.Hash[:], func(read func(offset, size int) []byte) (int, [][]byte) {
 		var c chain.Certificate
 		row := firstValue(read(-beforeHash, largest), c.Read)
-		if row == nil || c.Seq != h.Seq || s.own.network().VerifyCertificate(&c) != nil {
+		if row == nil || c.Seq != h.Seq || s.own.Network().VerifyCertificate(&c) != nil {
 			return 0, nil
 		}
 		return -beforeHash, [][]byte{row}

@@ -79,11 +79,11 @@ func (t *Tips) At(level chain.Level) *chain.Header {
 }
 
 // Tip returns one end of the chain, which must not be changed. Unlike Tips, it copies nothing.
-func (bs *Blocks) Tip(level chain.Level) *chain.Header { return &bs.published.Load().tip(level).Header }
+func (c *Chain) Tip(level chain.Level) *chain.Header { return &c.published.Load().tip(level).Header }
 
 // Tips returns the ends of the chain.
-func (bs *Blocks) Tips() Tips {
-	v := bs.published.Load()
+func (c *Chain) Tips() Tips {
+	v := c.published.Load()
 	return Tips{
 		Shown: v.entry(v.shown).Header, Locked: v.entry(v.locked).Header, Final: v.entry(v.final).Header,
 		Oldest: v.history.latest().after + 1,
