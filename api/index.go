@@ -141,6 +141,16 @@ type RefundPage struct {
 	Refunded Sum            `json:"refunded"`
 }
 
+// A TallyAnswer holds what one payee's next refund of a payment must show the ledger. The ledger declines the refund if it is out of date, or false.
+type TallyAnswer struct {
+	// Book holds the payment's tally, or is to begin with this refund.
+	Book chain.RefundBook `json:"book"`
+	Path chain.TallyPath  `json:"path"`
+	// Epoch is the latest that the index has reached. It has every refund of the earlier ones.
+	Epoch chain.Epoch `json:"epoch"`
+	AsOf  IndexAsOf   `json:"as_of"`
+}
+
 // A Sum adds up amounts. Money can change hands many times, so unlike an amount a sum may pass 64 bits.
 // JSON carries it as a string that counts millionths.
 type Sum struct{ big.Int }

@@ -85,6 +85,8 @@ type Place struct {
 	Slot Slot
 	// Committee is that of the partial block's epoch.
 	Committee *Committee
+	// Past is nil outside a ledger.
+	Past *Past
 }
 
 type changeKind struct {
@@ -124,7 +126,7 @@ func (a *Act) AllowedBy(rules Rules) bool {
 		return rules.NamesEndOfSealing
 	}
 	_, setsUnit := a.Change.(*SetUnit)
-	return (rules.Freezes || !a.IsCompliance()) && (rules.Units || !setsUnit)
+	return (rules.Freezes || !a.IsCompliance()) && (rules.Units || !setsUnit) && (rules.CapsRefunds || a.seizedPayment() == nil)
 }
 
 // Digest returns what each approver signs. It names the act, whoever has approved it.

@@ -116,6 +116,8 @@ func (s keys) permit(r *Receipt) (AccountKey, Denial) {
 		return key, s.permitChange(r, &key.Grant)
 	case kind.Right == MayCapture && key.Rights&MayPay == 0 && len(partsBeyondHold(s.View, r)) > 0:
 		return key, KeyLacksRight
+	case r.isUnproven() && key.Rights&(MayPay|MayPayOut) == 0: // Any other key could send the same money without the label.
+		return key, KeyLacksRight
 	case !key.limitsMoney():
 		return key, 0
 	}

@@ -118,24 +118,36 @@ type Seize struct {
 	Case
 	To     Address
 	Amount Amount
+	// Refund, if it is set, names the payment that the seizure gives back: see [RefundEvidence.Seize].
+	Refund *SeizedPayment
 }
 
 // Describe implements Change.
 func (c *Seize) Describe(currency string) string {
-	return fmt.Sprintf("Seize %v %s from the frozen account %v under the case %q, and pay it to %v. Two compliance keys must sign this.",
-		c.Amount, currency, c.Account, c.Reference, c.To)
+	var refund string
+	if c.Refund != nil {
+		refund = fmt.Sprintf(" It counts as a refund of the payment %v.", c.Refund.Payment)
+	}
+	return fmt.Sprintf("Seize %v %s from the frozen account %v under the case %q, and pay it to %v.%s Two compliance keys must sign this.",
+		c.Amount, currency, c.Account, c.Reference, c.To, refund)
 }
 
 // Append implements Change.
 func (c *Seize) Append(b []byte) []byte {
-	return be.AppendUint64(append(c.append(b), c.To[:]...), uint64(c.Amount))
+	if b = append(c.append(b), c.To[:]...); c.Refund != nil {
+		b = c.Refund.append(be.AppendUint64(b, 0)) // No amount is zero.
+	}
+	return be.AppendUint64(b, uint64(c.Amount))
 }
 
 // Read implements Change.
 func (c *Seize) Read(d *Decoder) {
 	c.Case = readCase(d)
 	d.Fill(c.To[:])
-	c.Amount = Amount(d.Uint64())
+	if c.Amount = Amount(d.Uint64()); c.Amount == 0 {
+		c.Refund = readSeizedPayment(d)
+		c.Amount = Amount(d.Uint64())
+	}
 	d.Require(c.Amount > 0, "a seizure of nothing")
 	d.Require(c.To != c.Account && CheckPayee(c.To, c.Amount) == nil, "a seizure that pays the frozen account, or the zero address")
 }

@@ -45,7 +45,7 @@ func (s *sample) freezeVectors() object {
 	appointment := describe(must(c.appoint()))
 	appointment["governance"] = object{"encoded": Bytes(c.state.Append(nil)), "hash": c.state.Hash()}
 	var acts []object
-	for i, change := range []Change{&Freeze{c.Case, true}, &Seize{c.Case, Address{1}, 70 * Unit}, &Unfreeze{c.Case}} {
+	for i, change := range []Change{&Freeze{c.Case, true}, &Seize{Case: c.Case, To: Address{1}, Amount: 70 * Unit}, &Unfreeze{c.Case}} {
 		acts = append(acts, describe(must(c.enact(change, sampleOfficers[:1+i%2]...))))
 		acts[i]["freezes"], acts[i]["record"] = c.state.freezes(c.Case), Bytes(new(c.state.freezes(c.Case)).Append(nil))
 	}
@@ -67,14 +67,14 @@ func TestWhoMayFreezeAndSeize(t *testing.T) {
 	expect(ErrUnauthorized, 0, new(SetCompliance), both...)
 	expect(ErrUnauthorized, 0, &Freeze{Case: c.Case})
 	expect(ErrUnauthorized, 0, &Freeze{Case: c.Case}, sampleOperator)
-	expect(ErrActDeclined, 0, &Seize{c.Case, Address{1}, 1}, both...)
+	expect(ErrActDeclined, 0, &Seize{Case: c.Case, To: Address{1}, Amount: 1}, both...)
 	expect(nil, FrozenPaying, &Freeze{Case: c.Case}, one...)
 	expect(ErrUnauthorized, FrozenPaying, &Unfreeze{c.Case}, c.payer)
-	expect(ErrUnauthorized, FrozenPaying, &Seize{c.Case, Address{1}, 1}, one...)
-	expect(ErrUnauthorized, FrozenPaying, &Seize{c.Case, Address{1}, 1}, one[0], c.payer)
-	expect(ErrActDeclined, FrozenPaying, &Seize{other, Address{1}, 1}, both...)
+	expect(ErrUnauthorized, FrozenPaying, &Seize{Case: c.Case, To: Address{1}, Amount: 1}, one...)
+	expect(ErrUnauthorized, FrozenPaying, &Seize{Case: c.Case, To: Address{1}, Amount: 1}, one[0], c.payer)
+	expect(ErrActDeclined, FrozenPaying, &Seize{Case: other, To: Address{1}, Amount: 1}, both...)
 	expect(ErrActDeclined, FrozenPaying, &Unfreeze{other}, one...)
-	expect(nil, FrozenPaying, &Seize{c.Case, Address{1}, 1}, both...)
+	expect(nil, FrozenPaying, &Seize{Case: c.Case, To: Address{1}, Amount: 1}, both...)
 	expect(nil, FrozenPaying|FrozenReceiving, &Freeze{other, true}, one...)
 	expect(nil, FrozenPaying|FrozenReceiving, &Unfreeze{c.Case}, one...)
 	expect(nil, FrozenPaying, &Freeze{other, false}, one...)

@@ -17,7 +17,7 @@ type Rights uint8
 const (
 	// MayPay covers every kind that names no other right: purchases, splits and holds.
 	MayPay Rights = 1 << iota
-	// MayRefund covers refunds. The ledger does not check whom a refund pays, so such a key needs a bound: see [Grant.CheckBound].
+	// MayRefund covers refunds. Without MayPay or MayPayOut, each must prove that its payment was paid, and the key needs a bound: see [Grant.CheckBound].
 	MayRefund
 	// MayCapture covers captures and releases of holds. Parts beyond the hold's own need MayPay too.
 	MayCapture
@@ -167,10 +167,10 @@ func (g *Grant) Check() error {
 	return nil
 }
 
-// CheckBound refuses a key that is not meant to pay, but could give anybody any amount by calling that a refund.
+// CheckBound refuses a key that is not meant to pay, but could give back every sale that its account has ever made.
 func (g *Grant) CheckBound() error {
 	if g.refundsWithoutBound() {
-		return errors.New("a key that may refund but not pay needs a budget or a list of payees, since the ledger does not check whom a refund pays")
+		return errors.New("a key that may refund but not pay needs a budget or a list of payees, since it could otherwise give back every sale")
 	}
 	return nil
 }

@@ -4,7 +4,7 @@ import "fmt"
 
 // An act travels as a payment. Only an issue, a redemption and a seizure move money.
 var actKind = Kind{
-	Name: "act", Guard: ByVersion, Execute: executeAct,
+	Name: "act", Guard: ByVersion,
 	Leg: func(r *Receipt, i int) (Posting, bool) {
 		leg, _ := r.Act.money()
 		return leg, i == 0
@@ -13,6 +13,9 @@ var actKind = Kind{
 		return fmt.Sprintf("%s, version %d of %q", r.Act.Kind(), r.Act.Version, r.Act.Change.Subject())
 	},
 }
+
+// A seizure's evidence holds a payment of any kind, so the table of kinds cannot refer to this from the start.
+func init() { actKind.Execute = executeAct }
 
 var actScheme = Scheme{
 	code: 3, maxSize: MaxActPaymentSize,
@@ -41,7 +44,7 @@ func executeAct(l Ledger, r *Receipt) (Outcome, Reason) {
 	reason := ReasonFor(outcome, err)
 	if outcome == Paid {
 		if reason = barToIssuer(l, r.Act); reason == 0 {
-			_, reason = l.Post()
+			reason = postAct(l, r)
 		}
 		if reason != 0 {
 			next, outcome = before.Decline(r.Act), Declined
@@ -80,9 +83,13 @@ func (a *Act) Payment(lane Validator, expiry Expiry) *Payment {
 func (a *Act) terms(expiry Expiry) (Purchase, ID) {
 	leg, reference := a.money()
 	p := Purchase{Payer: leg.From, Payee: leg.To, Amount: leg.Amount, Reference: reference, Expiry: expiry}
+	ending := appendReference(nil, p.Reference)
+	if seized := a.seizedPayment(); seized != nil {
+		p.Refunds, p.Details = seized.Payment, seized.swap
+		ending = p.appendEnding(nil)
+	}
 	// Hashing the terms too lets a client check a receipt without decoding the act.
-	id := ID(TagActID.Sum(p.Payer[:], p.Payee[:], be.AppendUint32(be.AppendUint64(nil, uint64(p.Amount)), uint32(expiry)),
-		appendReference(nil, p.Reference), a.Append(nil)))
+	id := ID(TagActID.Sum(p.Payer[:], p.Payee[:], be.AppendUint32(be.AppendUint64(nil, uint64(p.Amount)), uint32(expiry)), ending, a.Append(nil)))
 	be.PutUint32(id[:], uint32(expiry))
 	copy(id[len(id)-len(idSuffix):], idSuffix)
 	return p, id

@@ -1,25 +1,99 @@
 package chain
 
-// A refund is a purchase that names the payment which it gives back.
-var refundKind = Kind{Name: "refund", Right: MayRefund, Check: CheckPurchase, Identity: refundIdentity}
+import (
+	"cmp"
+	"errors"
+	"time"
+)
 
-// refundIdentity leaves the amount and the reference out of a refund's id. Two tills that refund one payment at the same
-// time, with the same expiry and salt, then make the same id, and the ledger executes only one of them.
-// The other sees that it lost, and can check again how much is left to refund.
-func refundIdentity(p Purchase) Purchase {
-	p.Amount, p.Reference = 0, ""
-	return p
+const (
+	refundCode = 32
+	// swapSize counts a swap's book and its two roots. A peak may follow.
+	swapSize = refundBookSize + 2*len(Hash{})
+)
+
+// A refund gives back part of a payment, which it names in [Purchase.Refunds]. Its details are a [RefundSwap].
+var refundKind = Kind{
+	Name: "refund", Code: refundCode, Right: MayRefund, MaxDetails: swapSize + len(Hash{}),
+	WellFormed: func(details string) bool {
+		_, ok := readSwap(details)
+		return ok
+	},
+	Allowed: func(r Rules) bool { return r.CapsRefunds },
+	Check:   func(p *Purchase) error { return cmp.Or(CheckPurchase(p), checkRefunded(p.Refunds, p.Expiry)) },
+	Execute: func(l Ledger, r *Receipt) (Outcome, Reason) {
+		if reason := swapRoot(l, r, r.Payer); reason != 0 {
+			return Declined, reason
+		}
+		return l.Post()
+	},
 }
 
-// IsRefund reports whether the purchase names a payment that it refunds.
-//
-// That is only its payer's claim. The ledger executes a refund like any other payment: it does not check
-// that the named payment exists, who paid it, or that its refunds add up to no more than its amount.
+// checkRefunded refuses a payment that is still to come. Its expiry would keep the account from beginning a [RefundBook].
+func checkRefunded(payment ID, refundsExpiry Expiry) error {
+	if expiry := payment.Expiry(); payment == (ID{}) || expiry != Never && expiry.Time().Sub(refundsExpiry.Time()) > MaxLifetime+time.Second {
+		return errors.New("a refund must name a payment that can have been made")
+	}
+	return nil
+}
+
+// Until [Rules.CapsRefunds], a refund was a purchase with a label, of which the ledger checked nothing.
+var uncappedRefundKind = Kind{
+	Name: refundKind.Name, Right: MayRefund, Check: CheckPurchase,
+	CheckIn: func(_ *Purchase, r Rules) error {
+		if r.CapsRefunds {
+			return errors.New("a refund must bring the evidence that it stays within its payment: make it with 'kestrel refund', or a library's refund")
+		}
+		return nil
+	},
+	// Two tills that refund one payment with the same expiry and salt make the same id, so only one of them executes.
+	Identity: func(p Purchase) Purchase {
+		p.Amount, p.Reference = 0, ""
+		return p
+	},
+}
+
+// IsRefund reports whether the purchase names a payment that it refunds. Without a [Purchase.RefundSwap] that is only its payer's claim.
 func (p *Purchase) IsRefund() bool { return p.Refunds != ID{} }
 
 // Reverses reports whether the purchase is a refund of the original that goes from one of its payees back to its payer.
-// Anybody can name any payment, so only such refunds count towards what has been given back.
+// Before version 5 anybody could name any payment, so only such refunds count towards what has been given back.
 func (p *Purchase) Reverses(original *Receipt) bool {
 	_, wasPayee := original.PartFor(p.Payer)
 	return wasPayee && p.IsRefund() && p.Refunds == original.ID && p.Payee == original.Source()
+}
+
+// RefundSwap returns what a refund, or a seizure that names a payment, does to the tallies. It is false for a refund from before version 5.
+func (p *Purchase) RefundSwap() (RefundSwap, bool) {
+	if !p.Details.OfRefund() {
+		return RefundSwap{}, false
+	}
+	return readSwap(p.Details.Data())
+}
+
+// OfRefund reports whether the details are those of a refund, the only ones that go with [Purchase.Refunds].
+func (t Details) OfRefund() bool { return t.code() == refundCode }
+
+// isUnproven reports whether the purchase is a refund that does not show that its payment was paid.
+func (p *Purchase) isUnproven() bool {
+	return p.Details.OfRefund() && len(p.Details.Data()) == swapSize
+}
+
+func (s *RefundSwap) append(b []byte) []byte {
+	b = append(append(s.Book.append(b), s.Before[:]...), s.After[:]...)
+	if s.Peak != (Hash{}) {
+		b = append(b, s.Peak[:]...)
+	}
+	return b
+}
+
+func readSwap(details string) (s RefundSwap, ok bool) {
+	f := fields{rest: details}
+	s.Book = RefundBook{Expiry(f.uint32()), f.uint8()}
+	f.fill(s.Before[:])
+	if f.fill(s.After[:]); !f.done() {
+		f.fill(s.Peak[:])
+		f.require(s.Peak != Hash{})
+	}
+	return s, f.done() && s.Book.Bits <= MaxRefundBits
 }

@@ -17,6 +17,8 @@ type Payment struct {
 	Act *Act
 	// credential takes the place of the key and the signature in any other [Scheme]: its code, and then its own bytes.
 	credential string
+	// evidence follows a refund: see [Payment.Attach].
+	evidence string
 
 	// ID is derived from the fields above when the payment is signed or read.
 	ID ID
@@ -33,7 +35,7 @@ func SizeLimit(encoded []byte) int {
 	const codeAt = len(Hash{}) + 1
 	if len(encoded) > codeAt {
 		if scheme := schemeWithCode(encoded[codeAt] &^ forAccount); scheme != nil {
-			return scheme.maxSize + MaxDetailsSize()
+			return scheme.maxSize + MaxDetailsSize() + MaxEvidenceSize
 		}
 	}
 	return MaxPaymentSize
@@ -45,11 +47,14 @@ func (p *Payment) Digest() Hash {
 	return TagPayment.Sum(p.ID[:], be.AppendUint64(append(send[:0], byte(p.Lane)), p.Nonce), p.termsBeyondID())
 }
 
-// Verify checks the payer's signature.
-func (p *Payment) Verify() bool { return p.Scheme().verify(*p) }
+// Verify checks the payer's signature, and a refund's evidence.
+func (p *Payment) Verify() bool { return p.Scheme().verify(*p) && p.CheckEvidence() == nil }
 
 // AddTo puts the payer's signature in a batch. One that gains nothing from that is checked at once.
 func (p *Payment) AddTo(batch *Batch) {
+	if p.hasEvidence() {
+		batch.addVerdict(p.CheckEvidence() == nil)
+	}
 	switch scheme := p.Scheme(); {
 	case scheme == &ed25519Scheme:
 		batch.Add(p.Key, p.Digest(), p.Signature)
@@ -57,7 +62,7 @@ func (p *Payment) AddTo(batch *Batch) {
 		batch.Add(p.Key, p.Digest(), p.Signature)
 		batch.addVerdict(scheme.endorsed(*p))
 	case scheme.Slow:
-		batch.addVerdict(p.Verify())
+		batch.addVerdict(scheme.verify(*p))
 	default:
 		batch.addAll(scheme.signatures(*p))
 	}
@@ -92,9 +97,14 @@ func (p *Payment) Read(d *Decoder) {
 func (p *Payment) appendBody(b []byte) []byte {
 	scheme := p.Scheme()
 	if p.HasSigner() {
-		return scheme.appendBody(append(append(b, scheme.code|forAccount), p.Payer[:]...), *p)
+		b = append(append(b, scheme.code|forAccount), p.Payer[:]...)
+	} else {
+		b = append(b, scheme.code)
 	}
-	return scheme.appendBody(append(b, scheme.code), *p)
+	if b = scheme.appendBody(b, *p); p.hasEvidence() {
+		b = appendEvidence(b, p.evidence)
+	}
+	return b
 }
 
 func (p *Payment) readBody(d *Decoder) {
@@ -106,5 +116,6 @@ func (p *Payment) readBody(d *Decoder) {
 	if d.Require(scheme != nil, "unknown kind of payment"); scheme != nil {
 		scheme.readBody(d, p)
 	}
+	p.readEvidence(d)
 	d.Require(named == p.HasSigner(), "an account is named that needs no naming")
 }

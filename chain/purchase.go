@@ -3,8 +3,7 @@ package chain
 import "bytes"
 
 // A Purchase is what a payer agrees to. The chain executes it at most once.
-// Two purchases that are equal in every field are the same purchase. Of two refunds
-// that differ only in their amount or reference, at most one executes: they have the same id.
+// Two purchases that are equal in every field are the same purchase.
 type Purchase struct {
 	Payer  Address `json:"payer"`
 	Payee  Address `json:"payee"`
@@ -120,7 +119,11 @@ func (p *Purchase) appendTerms(b []byte) []byte {
 	b = append(b, p.Payee[:]...)
 	b = be.AppendUint64(b, uint64(p.Amount))
 	b = be.AppendUint32(b, uint32(p.Expiry))
-	b = append(b, p.Salt[:]...)
+	return p.appendEnding(append(b, p.Salt[:]...))
+}
+
+// appendEnding appends the terms that follow the salt.
+func (p *Purchase) appendEnding(b []byte) []byte {
 	if !p.Details.IsZero() {
 		b = p.Details.Append(append(b, detailsMarker))
 	}
@@ -140,7 +143,7 @@ func (p *Purchase) readTerms(d *Decoder) {
 	if p.Details = (Details{}); length == detailsMarker {
 		p.Details.Read(d)
 		length = d.Uint8()
-		d.Require(length&refundFlag == 0, "a refund with details")
+		d.Require((length&refundFlag != 0) == p.Details.OfRefund(), "only a refund's details go with a refunded payment, and they need one")
 	}
 	p.Reference, p.Refunds = readReference(d, int(length&^refundFlag)), ID{}
 	if length&refundFlag != 0 {

@@ -46,6 +46,8 @@ const (
 	Withdrawn Reason = 17
 	// RequestCancelled means that the request's payee has cancelled it before anybody paid it.
 	RequestCancelled Reason = 18
+	// RefundOvertaken means that a refund's [RefundSwap] is out of date.
+	RefundOvertaken Reason = 20
 )
 
 var reasons = [...]struct{ name, explanation string }{
@@ -66,6 +68,7 @@ var reasons = [...]struct{ name, explanation string }{
 	PayoutChanged:     {"payout_changed", "another run, with other rows, has paid under the payout's id meanwhile"},
 	NotAllowed:        {"not_allowed", "the change cannot follow the present validators, operators or open cases, or the issuer's key is revoked, limited or stopped"},
 	OddAmount:         {"odd_amount", "an amount is not a multiple of the currency's smallest unit"},
+	RefundOvertaken:   {"refund_overtaken", "the refund's evidence is out of date, usually because another refund by the same account came first: make it again"},
 	StorageReserve:    {"storage_reserve", "the payer must keep more in its balance for its holds, keys and paid rows: top it up, or wait until some end"},
 }
 

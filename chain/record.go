@@ -30,6 +30,9 @@ var tables = [256]TableInfo{
 	CodeFencesTable: {Name: "code_fence", ByAccount: true},
 	PayoutTable:     {Name: "payout", ByAccount: true},
 	PayoutRowTable:  {Name: "payout_row"},
+
+	RefundBooksTable: {Name: "refund_books", ByAccount: true},
+	RefundRootsTable: {Name: "refund_roots", ByAccount: true},
 }
 
 // RegisterTable adds a table, so that a test can try one that the protocol lacks. Call it only from an init function.

@@ -45,7 +45,7 @@ func TestANewSchemeNeedsOnlyItsRow(t *testing.T) {
 	for amount, good := range map[Amount]bool{5: true, 6: false} {
 		p.Amount = amount
 		read, err := Decode[Payment](p.Append(nil))
-		if err != nil || read.Payer != p.Payer || read.Kind() != &purchaseKind || read.Signatures() != 4 || SizeLimit(p.Append(nil)) != 2*MaxPaymentSize+MaxDetailsSize() {
+		if err != nil || read.Payer != p.Payer || read.Kind() != &purchaseKind || read.Signatures() != 4 || SizeLimit(p.Append(nil)) != 2*MaxPaymentSize+MaxDetailsSize()+MaxEvidenceSize {
 			t.Fatalf("read %+v, %v", read, err)
 		}
 		var batch Batch

@@ -112,6 +112,7 @@ func (s *SubBlock) readPayments(d *Decoder) {
 		}
 		d.Uint8()
 		p.readSigned(d)
+		p.readEvidence(d)
 		sums.Sum((*Hash)(&p.ID), TagAddress, p.Key[:]) // The id's place is free until then.
 		plain = append(plain, p)
 	}
@@ -147,10 +148,10 @@ func (s *SubBlock) Signatures() int {
 	return total
 }
 
-// ExtraBytes returns how much details and credentials add to the sub-block's size.
+// ExtraBytes returns how much details, credentials and evidence add to the sub-block's size.
 func (s *SubBlock) ExtraBytes() (total int) {
 	for i := range s.Payments {
-		total += len(s.Payments[i].Details.encoded) + len(s.Payments[i].credential)
+		total += len(s.Payments[i].Details.encoded) + len(s.Payments[i].credential) + len(s.Payments[i].evidence)
 	}
 	return total
 }

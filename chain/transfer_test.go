@@ -206,3 +206,16 @@ func FuzzTransferAgreesWithGoEthereum(f *testing.F) {
 	}
 	f.Fuzz(agreesWithGoEthereum)
 }
+
+func TestOnlyATransfersSignerGetsItsRefund(t *testing.T) {
+	transfer, _ := chain.NewTransfer(transferChain, 0, encode(plainTransfer()))
+	for _, payer := range []chain.Address{transfer.Payer, {7}} {
+		evidence := &chain.RefundEvidence{Chain: transferChain, Original: transfer.Unexecuted()}
+		evidence.Original.Payer = payer
+		refund, err := evidence.Refund(chain.Purchase{Payer: transfer.Payee, Payee: payer, Amount: 1, Expiry: 1}, chain.FirstRefundBook)
+		p := refund.Unsigned(transferChain, 0, 0)
+		if p.Attach(evidence); err != nil || (p.CheckEvidence() == nil) != (payer == transfer.Payer) {
+			t.Errorf("a refund to %v gives %v, and its check %v", payer, err, p.CheckEvidence())
+		}
+	}
+}

@@ -23,6 +23,7 @@ func (s *sample) version5Vectors() object {
 	declined.Reason = 200
 	return object{
 		"headers": headers, "later_reason": object{"receipt": declined, "leaf": declined.Leaf()},
+		"refunds":       refundVectors(),
 		"absence":       s.absenceVectors(),
 		"place":         object{"seq": 7, "index": 262_143, "encoded": Bytes(AppendPlace(nil, 7, 262_143))},
 		"later_genesis": object{"genesis": later, "chain_id": must(NewNetwork(later)).ID},

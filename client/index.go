@@ -149,6 +149,13 @@ func (x *Index) Refunds(ctx context.Context, id chain.ID, query Query) (api.Refu
 	return ask[api.RefundPage](ctx, x, http.MethodGet, "/v1/payments/"+id.String()+"/refunds"+query.parameters().String(), nil)
 }
 
+// Tally returns what a payee's next refund of a payment must show the ledger. It waits a little for the index to reach a seq.
+func (x *Index) Tally(ctx context.Context, id chain.ID, payee chain.Address, notBefore uint64) (api.TallyAnswer, error) {
+	p := Query{Level: chain.Provisional, NotBefore: notBefore}.parameters()
+	p.add("payee", true, payee.String())
+	return ask[api.TallyAnswer](ctx, x, http.MethodGet, "/v1/payments/"+id.String()+"/tally"+p.String(), nil)
+}
+
 // Days is a range of dates such as "2027-01-05". Both ends are included.
 type Days struct {
 	From, To string

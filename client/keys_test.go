@@ -97,12 +97,11 @@ func TestAKeyIsHeldToItsGrant(t *testing.T) {
 	testKeys(t, func(t *testing.T, f keysFixture) {
 		grant := chain.Grant{Rights: chain.MayPay, MaxPayment: 6, Budget: 10, Period: 20, Payees: []chain.Address{f.Address(1)}, Expires: chain.ExpiryAt(time.Now().Add(30 * time.Second))}
 		address, phone := f.add(1, grant)
-		elsewhere, refund, split := f.prepare(1, 0), f.prepare(1, 0), f.prepare(2, 0)
-		elsewhere.Payee, refund.Refunds = f.Address(2), split.ID()
+		elsewhere, split := f.prepare(1, 0), f.prepare(2, 0)
+		elsewhere.Payee = f.Address(2)
 		split.Purchase, _ = split.WithSale(chain.Sale{Parts: []chain.Part{{Payee: f.Address(2), Amount: 1}}})
 		f.gives(chain.PayeeNotListed)(f.Pay(f.ctx, phone, elsewhere, chain.Locked))
 		f.gives(chain.PayeeNotListed)(f.Pay(f.ctx, phone, split, chain.Locked))
-		f.gives(chain.KeyLacksRight)(f.PayRefund(f.ctx, phone, refund, chain.Locked))
 		f.gives(chain.KeyLacksRight)(f.AuthorizeKey(f.ctx, phone, address, grant, chain.Locked))
 		f.gives(chain.OverPaymentLimit)(f.pay(phone, 7))
 		f.gives(nil)(f.pay(phone, 6))

@@ -246,16 +246,22 @@ func (p *Parent) Keeps(ctx context.Context, partial chain.Position) (kept bool, 
 	if partial.Seq >= p.Base.Seq {
 		return partial.Hash == p.Base.Hash, nil
 	}
-	question := api.EpochsParams{After: chain.MaxEpoch, Protocol: chain.LatestProtocol, Kept: partial.Seq, KeptIn: p.Base.Seq}
+	path, err := p.pathOf(ctx, partial.Seq)
+	return err == nil && path.Hash == partial.Hash, err
+}
+
+// pathOf returns the verified path to the base from the kept partial block with an earlier seq.
+func (p *Parent) pathOf(ctx context.Context, seq uint64) (kept *chain.Ancestor, err error) {
+	question := api.EpochsParams{After: chain.MaxEpoch, Protocol: chain.LatestProtocol, Kept: seq, KeptIn: p.Base.Seq}
 	err = p.eachNode(ctx, func(nodes *pool, l *link) error {
 		var answer api.Epochs
 		if err := nodes.followUp(ctx, l, briefly, api.MethodEpochs, question, &answer); err != nil {
 			return err
 		}
-		if answer.Kept == nil || answer.Kept.Seq != partial.Seq || !p.successor.Parent.Keeps(answer.Kept) {
-			return fmt.Errorf("%w: it has no path from partial block %d to the base", chain.ErrProof, partial.Seq)
+		if answer.Kept == nil || answer.Kept.Seq != seq || !p.successor.Parent.Keeps(answer.Kept) {
+			return fmt.Errorf("%w: it has no path from partial block %d to the base", chain.ErrProof, seq)
 		}
-		kept = answer.Kept.Hash == partial.Hash
+		kept = answer.Kept
 		return nil
 	})
 	return kept, err

@@ -33,6 +33,16 @@ type Purchase struct {
 	chain.Purchase
 	// SavedID is set only in one that was restored from [Purchase.Save].
 	SavedID chain.ID `json:"purchase_id,omitzero"`
+	// evidence goes with each payment of a refund.
+	evidence *chain.RefundEvidence
+}
+
+func (p Purchase) unsigned(lane chain.Validator, nonce uint64) chain.Payment {
+	payment := p.Unsigned(p.ChainID, lane, nonce)
+	if p.evidence != nil {
+		payment.Attach(p.evidence)
+	}
+	return payment
 }
 
 // ID returns the name under which any node reports on the purchase.
@@ -102,7 +112,7 @@ func (e *DeclinedError) Error() string {
 
 func (e *DeclinedError) Unwrap() error { return ErrDeclined }
 
-// A SupersededError means that a refund will never execute, because a rival with the same id did:
+// A SupersededError means that a refund from before version 5 will never execute, because a rival with the same id did:
 // one that differs only in its amount or its reference. No other kind of purchase can end so.
 type SupersededError struct {
 	// By is the rival's receipt, which is locked or final. It may be a decline.

@@ -56,6 +56,8 @@ func TestARefundThatIsBuiltByHandIsNotSent(t *testing.T) {
 	})
 }
 
+// These shops are on a chain from before version 5. Package index has the tests of later refunds, which need a real index.
+
 // A shop is account 1, which account 0 has paid 10. Its chain makes a final block of each payment, and otherwise
 // stands still. Its index is a stand-in that a test can hold back, and gives one refund to a page.
 type shop struct {
@@ -353,8 +355,10 @@ func TestWhatCannotBeRefunded(t *testing.T) {
 
 func TestATransferIsRefundedByItsTransactionsHash(t *testing.T) {
 	s := openShop(t)
-	hash := chain.Hash{1, 2, 3, 4, 5, 6}
-	s.settled[0].ID, s.sale = chain.TransferID(hash), chain.ID(hash)
+	transfer := s.TransferTo(0, 0, s.Address(1), 10)
+	hash := transfer.Transfer.Hash
+	s.settled[0].Receipt.Receipt, s.sale = transfer.Unexecuted(), chain.ID(hash)
+	s.settled[0].Outcome = chain.Paid
 	if refund := s.expect(1, "cake", nil); refund.Refunds != chain.TransferID(hash) {
 		t.Errorf("it refunds %v", refund.Refunds)
 	}

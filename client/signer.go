@@ -90,7 +90,7 @@ func (s standardSigner) SignPayment(payment *chain.Payment) error {
 
 // sign makes a payment of the purchase for one lane. The signer must be the purchase's payer.
 func sign(ctx context.Context, signer Signer, purchase Purchase, lane chain.Validator, nonce uint64) (chain.Payment, error) {
-	return complete(ctx, signer, purchase.Unsigned(purchase.ChainID, lane, nonce))
+	return complete(ctx, signer, purchase.unsigned(lane, nonce))
 }
 
 // complete adds the signature to a payment.

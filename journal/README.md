@@ -118,7 +118,8 @@ Bugs have [a journal of their own](bugs/README.md).
 | [ids-and-hashes](ids-and-hashes.md) | An id ends with a fixed suffix, so that a transaction's hash is never called expired. |
 | [devnet-page](devnet-page.md) | Letting a person see a revocation. |
 | [splits-and-holds](splits-and-holds.md) | An amount is always what its payee receives, and a hold remembers its captures. What fees and ten million holds cost. |
-| [refunds](refunds.md) | Rival refunds share an id, so a retry or a race never gives back too much. |
+| [refunds](refunds.md) | Before version 5, rival refunds share an id, so a retry or a race never gives back too much. |
+| [capping-refunds](capping-refunds.md) | The ledger keeps a few Merkle roots for each shop, and each refund brings its payment and its tally. |
 | [shop-mistakes](shop-mistakes.md) | One call says whether a request is paid, refunds and requests have different salts, and the largest payments' webhooks go first. |
 | [index-intake](index-intake.md) | The index writes on several connections, drops months behind a horizon, and gives a group one endpoint. |
 | [index-segments](index-segments.md) | The index's SQL keys start with a segment number, so writes stay in one place. Both designs were run for 30 minutes. |

@@ -37,8 +37,8 @@ func newProcessor(t *testing.T) *shop {
 	sale.Reference = awkwardReference
 	sale, _ = sale.WithSale(chain.Sale{Parts: []chain.Part{{Payee: w.Address(2), Amount: chain.Unit / 4}}})
 	hold, _ := w.Purchase(1, 0, chain.Unit).WithSale(chain.Sale{HoldUntil: w.Slot.Second() + 20*86400})
-	refund.Salt, refund.Refunds, refund.Reference = chain.Salt{}, w.ID(sale), ""
-	w.Nodes[0].Finalize(sale, refund, hold)
+	refund.Reference = ""
+	w.Nodes[0].Finalize(sale, w.Refund(refund, sale), hold)
 	w.Slot += chain.Slot(48 * time.Hour / chain.SlotDuration)
 	last := w.Nodes[0].Finalize(w.Purchase(0, 0, 1), w.Purchase(2, 0, 7), w.Purchase(0, 2, 3), w.Purchase(0, 3, 4))
 	var running sync.WaitGroup

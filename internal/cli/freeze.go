@@ -98,8 +98,10 @@ func (c *draftUnfreezeCommand) Run(ctx context.Context, out io.Writer) error {
 
 type draftSeizeCommand struct {
 	caseFlags
-	Amount units   `required:"" help:"How much, such as 1000.00."`
-	To     account `required:"" help:"Who gets the money."`
+	Amount  units    `required:"" help:"How much, such as 1000.00."`
+	To      account  `required:"" help:"Who gets the money."`
+	Payment chain.ID `placeholder:"ID" help:"The payment that this gives back to its payer. The seizure then counts as its refund. It needs an index that holds the account."`
+	indexFlags
 }
 
 func (c *draftSeizeCommand) Run(ctx context.Context, out io.Writer) error {
@@ -107,7 +109,34 @@ func (c *draftSeizeCommand) Run(ctx context.Context, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	return c.draft(ctx, out, &chain.Seize{Case: open, To: chain.Address(c.To), Amount: chain.Amount(c.Amount)})
+	seize := &chain.Seize{Case: open, To: chain.Address(c.To), Amount: chain.Amount(c.Amount)}
+	if c.Payment != (chain.ID{}) {
+		if err := c.namePayment(ctx, seize); err != nil {
+			return explainRefund(err)
+		}
+	}
+	return c.draft(ctx, out, seize)
+}
+
+// namePatience is how long a draft waits for an index that is behind.
+const namePatience = time.Minute
+
+func (c *draftSeizeCommand) namePayment(ctx context.Context, seize *chain.Seize) error {
+	if c.Genesis != "" {
+		return exitError{errors.New("--payment needs a node and an index, so it cannot go with --genesis"), exitUsage}
+	}
+	index, err := c.openIndex(c.ChainID, &c.caFlags)
+	if err != nil {
+		return err
+	}
+	nodes, err := c.connect(ctx)
+	if err != nil {
+		return err
+	}
+	defer nodes.Close()
+	ctx, cancel := context.WithTimeout(ctx, namePatience)
+	defer cancel()
+	return nodes.NamePayment(ctx, index, seize, c.Payment)
 }
 
 type frozenCommand struct {

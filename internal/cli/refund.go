@@ -27,7 +27,7 @@ type refundCommand struct {
 }
 
 func (*refundCommand) Help() string {
-	return `The same command can be run again at any time, even from two machines at once, and refunds once. It refuses to give back more than was paid. The ledger itself does not enforce that limit, and 'kestrel pay' is not bound by it.
+	return `The same command can be run again at any time, even from two machines at once, and refunds once. The ledger lets no refund give back more than was paid. A key that may only refund must prove the payment, so for an old one name an archive among the nodes.
 
 Exit codes: 0 refunded, now or earlier; 2 refused; 3 declined, as for too little money or a freeze; after any other, run the same command again.`
 }
@@ -75,7 +75,7 @@ func explainRefund(err error) error {
 		return exitError{fmt.Errorf("%w\nThe money may have moved: run the same command again to find out", err), exitUndecided}
 	case errors.Is(err, client.ErrDeclined):
 		return exitError{err, exitDeclined}
-	case errors.Is(err, client.ErrNotRefundable), errors.Is(err, client.ErrExceedsPayment), errors.Is(err, client.ErrReferenceUsed), errors.Is(err, client.ErrDoubtfulName):
+	case errors.Is(err, client.ErrNotRefundable), errors.Is(err, client.ErrExceedsPayment), errors.Is(err, client.ErrReferenceUsed), errors.Is(err, client.ErrDoubtfulName), errors.Is(err, chain.ErrEvidence) && !errors.Is(err, chain.ErrProof):
 		return exitError{err, exitUsage}
 	}
 	return explainIndex(err)

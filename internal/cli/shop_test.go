@@ -31,9 +31,11 @@ type shop struct {
 	words *strings.Replacer
 }
 
-func newShop(t *testing.T) *shop {
+func newShop(t *testing.T) *shop { return newShopIn(t, chain.LatestProtocol) }
+
+func newShopIn(t *testing.T, version chain.Protocol) *shop {
 	t.Parallel()
-	w := walletOf(t, rpctest.StartIn(chain.LatestProtocol, nil, 1, rpc.Limits{}))
+	w := walletOf(t, rpctest.StartIn(version, nil, 1, rpc.Limits{}))
 	if err := keyfile.Save(w.key+".shop", w.AccountKeys[1]); err != nil {
 		t.Fatal(err)
 	}
@@ -195,7 +197,7 @@ func TestTheCommandSaysWhetherARequestIsPaid(t *testing.T) {
 }
 
 func TestAStatementMarksOnlyTrueRefunds(t *testing.T) {
-	s := newShop(t)
+	s := newShopIn(t, 4) // No later version lets a false claim through.
 	sale := s.sell("--amount 10 --reference order-1")
 	kestrel, err := client.Connect(t.Context(), client.Config{URLs: s.URLs()})
 	if err != nil {

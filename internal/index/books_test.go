@@ -31,8 +31,10 @@ type firm struct {
 	rounds uint64
 }
 
-func newFirm(f *fixture) *firm {
-	f.inLatestProtocol()
+func newFirm(f *fixture) *firm { return newFirmIn(chain.LatestProtocol, f) }
+
+func newFirmIn(version chain.Protocol, f *fixture) *firm {
+	f.inProtocol(version)
 	f.Slot = chain.SlotAt(time.Date(2020, 1, 10, 0, 0, 0, 0, time.UTC))
 	b := &firm{fixture: f, draw: rand.New(rand.NewPCG(1, 2)), folder: f.t.TempDir()}
 	keys := []chain.PublicKey{f.OperatorKeys[0].Public(), f.OperatorKeys[1].Public()}
@@ -76,9 +78,7 @@ func (b *firm) note(h chain.Header) {
 }
 
 func (b *firm) refundOf(original chain.Purchase, by int, amount chain.Amount) chain.Purchase {
-	refund := b.Purchase(by, guest, amount)
-	refund.Salt, refund.Refunds = chain.Salt{}, b.ID(original)
-	return refund
+	return b.Refund(b.Purchase(by, guest, amount), original)
 }
 
 // trade lets seven hours pass. Then the waiter earns 10 + 6 + 3 in parts and refunds 4, and the stranger issues 500 and redeems 200.

@@ -196,7 +196,7 @@ func TestSumsSaySoIfTheyMayLackTheRefundOfADroppedPayment(t *testing.T) {
 
 func TestADropChangesNoLaterRefund(t *testing.T) {
 	onBothDatabases(t, func(t *testing.T, f *fixture) {
-		b := newFirm(f)
+		b := newFirmIn(4, f) // No later version lets a false claim through.
 		b.setGroup("fees", waiter)
 		b.setGroup("shops", restaurant)
 		f.moveTo(time.January, 20)

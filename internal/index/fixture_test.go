@@ -93,12 +93,14 @@ func newFixture(t *testing.T, kind string, memory *memnet.Net) *fixture {
 }
 
 // inLatestProtocol replaces the chain with one that has every kind of payment.
-func (f *fixture) inLatestProtocol() {
+func (f *fixture) inLatestProtocol() { f.inProtocol(chain.LatestProtocol) }
+
+func (f *fixture) inProtocol(version chain.Protocol) {
 	var on transport.Net
 	if f.memory != nil {
 		on = f.memory
 	}
-	f.Cluster = rpctest.StartIn(chain.LatestProtocol, on, 2, rpc.Limits{})
+	f.Cluster = rpctest.StartIn(version, on, 2, rpc.Limits{})
 	f.node = f.Nodes[0]
 	f.t.Cleanup(f.Close)
 }

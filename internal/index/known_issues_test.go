@@ -67,7 +67,7 @@ func TestKnownIssueAnIndexHalfASecondAwayIsStaleAtProvisional(t *testing.T) {
 	})
 }
 
-func TestKnownIssueTheRefundOfASkippedPaymentCountsAsAPayment(t *testing.T) {
+func TestKnownIssueARefundFromBeforeVersion5OfASkippedPaymentCountsAsAPayment(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		f := newFixture(t, "sqlite", memnet.New())
 		sale, refund := f.Purchase(0, 1, 5), f.Purchase(1, 0, 5)

@@ -40,8 +40,7 @@ func TestEachAccountOfAPaymentWithSeveralPostingsSeesItsOwnPart(t *testing.T) {
 		f.node.Propose(f.dinner(900, 90))
 		s.catchUp()
 		f.node.Fork(kept.Header.Seq)
-		refund := f.Purchase(waiter, guest, 3)
-		refund.Salt, refund.Refunds = chain.Salt{}, f.ID(first)
+		refund := f.Refund(f.Purchase(waiter, guest, 3), first)
 		f.node.Finalize(refund, f.dinner(300, 30))
 		s.catchUp()
 

@@ -90,6 +90,7 @@ func TestEveryRouteWithAnotherShopsToken(t *testing.T) {
 			"GET /v1/request":               {{"GET /v1/request?uri=" + url.QueryEscape(request.String()), 401, 403, 200}},
 			"GET /v1/payments/{id}":         {{"GET /v1/payments/" + sale.ID.String(), 401, 404, 200}},
 			"GET /v1/payments/{id}/refunds": {{"GET /v1/payments/" + sale.ID.String() + "/refunds", 401, 404, 200}},
+			"GET /v1/payments/{id}/tally":   {{"GET /v1/payments/" + sale.ID.String() + "/tally?payee=" + account, 401, 404, 200}},
 			"GET /v1/holds/{id}":            {{"GET /v1/holds/" + f.ID(hold).String(), 401, 404, 200}},
 			"GET /v1/accounts/{account}/payments": {
 				{"GET /v1/accounts/" + account + "/payments", 401, 403, 200},

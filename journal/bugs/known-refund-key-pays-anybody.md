@@ -8,6 +8,6 @@
 
 **Fix.** Both libraries and the command refuse such a grant without a budget or a list of payees. So does [version 4](../version-4.md), in which an older key of that sort can neither refund nor pass the right on.
 
-**Cost.** Such keys must be authorized again. Within its budget, a key can still pay a stranger.
+**Cost.** Such keys must be authorized again. Within its budget, a key could still pay a stranger, until version 5 [capped refunds](../capping-refunds.md).
 
-**Test.** `TestAKeyThatMayOnlyRefundNeedsABound` and `TestAnUnboundedKeyOfVersion3CannotHandOutFreshBudgetsForRefunds`.
+**Test.** `TestAKeyThatMayOnlyRefundNeedsABound` and `TestAnUnboundedKeyOfVersion3CannotHandOutFreshBudgetsForRefunds`. For version 5, `TestNoEvidenceLetsARefundStrayFromItsPayment` and `TestAKeyThatMayOnlyRefundMustProveThatThePaymentWasPaid`.

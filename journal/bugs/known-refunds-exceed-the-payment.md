@@ -6,8 +6,8 @@
 
 **Cause.** Only the call `refund` counts earlier refunds, and `pay` went around it.
 
-**Fix.** `pay`, `track` and `relay` refuse a refund, in both libraries. The ledger [still has no cap](../version-4.md#a-cap-on-refunds), so a refund that is signed and sent by other means, or a lying index, can exceed the payment.
+**Fix.** `pay`, `track` and `relay` refuse a refund, in both libraries. One that was signed and sent by other means, or a lying index, could still exceed the payment, until version 5 [capped refunds](../capping-refunds.md).
 
 **Cost.** A program that paid its own refunds must call `refund`.
 
-**Test.** `TestARefundThatIsBuiltByHandIsNotSent`. `TestKnownIssueTheLedgerDoesNotCapRefunds` is expected to fail.
+**Test.** `TestARefundThatIsBuiltByHandIsNotSent`, `TestAPaymentIsRefundedOnceInWhateverBook` and `TestAnIndexThatHidesARefundCannotCauseASecond`.

@@ -61,6 +61,7 @@ const reasons = {
   overtaken: "Another attempt at the same payment was declined first, which ruled this one out.",
   withdrawn: "The payer called the payment off.",
   request_cancelled: "The shop had cancelled the request.",
+  refund_overtaken: "Another refund by the same shop came first.",
   payout_changed: "Another run, with other rows, has paid under the payout's id meanwhile.",
   hold_closed: "The payee has no such open hold.",
   capture_mismatch: "The capture repeats an earlier one, or does not fit its hold.",

@@ -29,7 +29,8 @@ func fieldsOfRefundable(r *chain.Receipt) []any {
 
 // findRefunds returns the places, among the next partial block's receipts, of the true refunds: those that give back an earlier, paid payment.
 // Both are between the same two accounts, so an index that keeps a refund has its original, unless it skipped the past.
-func (o originals) findRefunds(receipts []api.Receipt) map[int]bool {
+// Of a payment from before since, it goes by the ledger's own check, which a refund from before version 5 has not had.
+func (o originals) findRefunds(receipts []api.Receipt, since api.Timestamp) map[int]bool {
 	named := o.named
 	if len(named) == 0 {
 		return nil
@@ -41,12 +42,19 @@ func (o originals) findRefunds(receipts []api.Receipt) map[int]bool {
 			refunds[i] = true
 		} else if left := o.dropped[[idStartSize]byte(r.Refunds[:])]; left != nil && left.isReversedBy(&r.Purchase) {
 			refunds[i] = true
+		} else if r.Details.OfRefund() && (r.Act == nil || r.Outcome == chain.Paid) && mayPrecede(r.Refunds, since) {
+			refunds[i] = true
 		}
 		if _, wanted := named[r.ID]; wanted && r.Outcome == chain.Paid && r.Act == nil { // as isRefundable
 			named[r.ID] = r
 		}
 	}
 	return refunds
+}
+
+// mayPrecede reports whether a payment can have been made before a time.
+func mayPrecede(id chain.ID, time api.Timestamp) bool {
+	return time != 0 && (id.Expiry() == chain.Never || api.TimeOf(id.Expiry().FirstSlot()) < time)
 }
 
 // loadOriginals looks up what the events' refunds name, up to the next revocation. No payments

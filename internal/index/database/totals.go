@@ -52,7 +52,7 @@ func addUp(ctx context.Context, from querier, s *statement, side Side, keys []in
 	for _, in := range side.sources() {
 		refund, amount := "is_refund", "amount"
 		if in.table != "payments" {
-			refund = "0" // A refund has no details.
+			refund = "0" // A paid refund has only its own row.
 		} else if side == Payer {
 			amount = "CASE WHEN act IS NULL THEN COALESCE(spent, amount) ELSE NULLIF(amount, 0) END" // A freeze is no payment.
 		}

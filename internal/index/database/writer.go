@@ -26,8 +26,8 @@ type Writer struct {
 	// originals is for the events that are being applied.
 	originals originals
 	// These wait to be inserted together.
-	entries         []entry
-	partials, holds [][]any
+	entries                  []entry
+	partials, holds, refunds [][]any
 	// alone says that the transaction can have no copiers. They would wait for it, if it has deleted rows at their positions.
 	alone bool
 }
@@ -221,7 +221,7 @@ func (w *Writer) extend(ctx context.Context, tx transaction, event *api.Event) e
 	if err != nil {
 		return err
 	}
-	refunds := w.originals.findRefunds(event.Receipts)
+	refunds := w.originals.findRefunds(event.Receipts, p.Since)
 	w.entries = slices.Grow(w.entries, len(event.Receipts))
 	var kept int64
 	for i := range event.Receipts {
@@ -229,6 +229,7 @@ func (w *Writer) extend(ctx context.Context, tx transaction, event *api.Event) e
 		if e := (entry{r, partiesOf(r), refunds[i], in}); w.scope.keeps(r, e.parties) {
 			kept++
 			w.entries, w.holds = append(w.entries, e), appendHoldRow(w.holds, r)
+			w.refunds = w.scope.appendRefundRow(w.refunds, r)
 			w.outbox.announce(&e, &p.messages)
 		}
 	}
@@ -291,8 +292,10 @@ func (w *Writer) revoke(ctx context.Context, tx transaction, to chain.Position) 
 	if err != nil {
 		return err
 	}
-	if _, err := tx.ExecContext(ctx, "DELETE FROM parties WHERE position >= $1", int64(PositionOf(to.Seq+1, 0))); err != nil {
-		return err
+	for _, table := range []string{"parties", "refund_log"} {
+		if _, err := tx.ExecContext(ctx, "DELETE FROM "+table+" WHERE position >= $1", int64(PositionOf(to.Seq+1, 0))); err != nil {
+			return err
+		}
 	}
 	if _, err := tx.ExecContext(ctx, "DELETE FROM partials WHERE seq > $1", to.Seq); err != nil {
 		return err
@@ -369,7 +372,10 @@ func (w *Writer) flushRows(ctx context.Context, tx transaction) error {
 		name    string
 		columns []string
 		rows    *[][]any
-	}{{"partials", partialColumns, &w.partials}, {"holds", holdColumns, &w.holds}, {"messages", messageColumns, &w.outbox.rows}} {
+	}{
+		{"partials", partialColumns, &w.partials}, {"holds", holdColumns, &w.holds},
+		{"refund_log", refundLogColumns, &w.refunds}, {"messages", messageColumns, &w.outbox.rows},
+	} {
 		if err := w.db.insertRows(ctx, tx, table.name, table.columns, listed(*table.rows)); err != nil {
 			return err
 		}

@@ -39,6 +39,7 @@ var operations = map[string]operation{
 	"GET /v1/payments":                     {"payments", "A page of all payments.", ofLists, nil, api.PaymentPage{}},
 	"GET /v1/payments/{id}":                {"payment", "One payment.", ofQueries + "id", nil, api.PaymentAnswer{}},
 	"GET /v1/payments/{id}/refunds":        {"refunds", "A page of a payment's refunds.", ofLists + "id", nil, api.RefundPage{}},
+	"GET /v1/payments/{id}/tally":          {"tally", "What a payee's next refund of a payment must show the ledger.", ofQueries + "id payee", nil, api.TallyAnswer{}},
 	"GET /v1/holds/{id}":                   {"hold", "A hold, with its captures and release.", ofQueries + "id", nil, api.HoldAnswer{}},
 	"GET /v1/accounts/{account}/payments":  {"history", "A page of an account's payments.", ofLists + "account from to tz direction reference", nil, api.PaymentPage{}},
 	"GET /v1/accounts/{account}/totals":    {"dailyTotals", "An account's final payments, added up by the day.", ofDays + "account", nil, api.DailyTotals{}},
@@ -91,6 +92,7 @@ func describeParameters(types apischema.Schemas) map[string]object {
 	add("order", optional, oneOf("asc", "desc"), "The oldest first, or the newest.")
 	add("outcome", optional, oneOf("paid", "declined", "any"), "Which payments to list.")
 	add("page", optional, text, "The member next of the previous answer.")
+	add("payee", required, like(chain.Address{}), "The account that is to refund its part of the payment.")
 	add("q", required, text, "A block's number, an address, a payment's id, or an Ethereum transaction's hash.")
 	add("reference", optional, text, "Only the payments with exactly this reference. Any payer can write any.")
 	add("state", optional, oneOf(api.MessagePending, api.MessageDelivered, api.MessageFailed, api.MessageCancelled), "Only the messages in this state.")

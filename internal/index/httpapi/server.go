@@ -165,6 +165,7 @@ func routes(config Config) map[string]route {
 		"GET /v1/request":                     {ask(q.request), public | tenants | payers},
 		"GET /v1/payments/{id}":               {ask(q.payment), public | tenants | payers},
 		"GET /v1/payments/{id}/refunds":       {ask(q.refunds), public | tenants},
+		"GET /v1/payments/{id}/tally":         {ask(q.tally), public | tenants},
 		"GET /v1/holds/{id}":                  {ask(q.hold), public | tenants},
 		"GET /v1/accounts/{account}/payments": {ask(q.history), public | tenants},
 		"GET /v1/accounts/{account}/totals":   {ask(q.totals), public | tenants},

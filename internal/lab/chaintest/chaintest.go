@@ -31,6 +31,7 @@ type Network struct {
 	purchases, signed uint64
 	// laterCommittees says who certified each header after epoch 0.
 	laterCommittees map[chain.Hash]*chain.Committee
+	tallies         map[chain.RecordKey]*chain.Tallies
 }
 
 // NewNetwork returns a network, the same for the same numbers, whose first block has this slot.

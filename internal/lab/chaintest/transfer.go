@@ -33,7 +33,12 @@ func (n *Network) Fund(payee int, amount chain.Amount) chain.Purchase {
 
 // Transfer returns a transfer between two Ethereum accounts.
 func (n *Network) Transfer(payer int, nonce uint64, payee int, amount chain.Amount) *chain.Payment {
-	terms := &types.DynamicFeeTx{Nonce: nonce, To: new(common.Address(EthereumAddress(payee))), Value: amount.Wei(), Gas: chain.TransferGas}
+	return n.TransferTo(payer, nonce, EthereumAddress(payee), amount)
+}
+
+// TransferTo returns a transfer from an Ethereum account to any other.
+func (n *Network) TransferTo(payer int, nonce uint64, payee chain.Address, amount chain.Amount) *chain.Payment {
+	terms := &types.DynamicFeeTx{Nonce: nonce, To: new(common.Address(payee)), Value: amount.Wei(), Gas: chain.TransferGas}
 	raw := must(types.MustSignNewTx(ethereumKey(payer), ethtx.Signer(n.Network.ID), terms).MarshalBinary())
 	return must(chain.NewTransfer(n.Network.ID, 0, raw))
 }

@@ -82,6 +82,7 @@ type checker struct {
 	figures          Figures
 
 	network *chain.Network
+	past    chain.Past // of the latest partial block
 	start   time.Time
 	clock   hostClock // of the first history
 	faults  []*history.Fault

@@ -108,8 +108,10 @@ func (c *checker) execute(p *history.Partial, subs []*chain.SubBlock) {
 	at := chain.Place{Seq: h.Seq, Slot: h.Slot, Committee: c.network.CommitteeOf(h.Term.Epoch())}
 	c.model.Governance = c.model.Governance.During(at.Committee)
 	c.model.BeginPartial(h.Slot, at.Committee.Version())
+	c.past = chain.Past{Ancestors: c.past.Ancestors.With(h.Parent), Parent: c.network.Parent}
 	context := contextOf(at)
 	c.model.Advance(context)
+	context.InPast = c.past.Has
 	context.HasSettled = func(id chain.ID) bool { return c.settlement(id) != nil }
 	receipts := make([]chain.Receipt, 0, min(h.Count, 1<<16))
 	for _, sub := range subs {

@@ -69,7 +69,8 @@ type Report struct {
 type Figures struct {
 	Blocks   uint64 `json:"blocks"`
 	Payments int    `json:"payments"`
-	// Captures and ByAddedKeys count such payments among the paid ones.
+	// Captures, Refunds and ByAddedKeys count such payments among the paid ones.
+	Refunds     int `json:"refunds,omitzero"`
 	Captures    int `json:"captures,omitzero"`
 	ByAddedKeys int `json:"by_added_keys,omitzero"`
 	Sends       int `json:"sends"`
@@ -92,6 +93,9 @@ type Figures struct {
 }
 
 func (f *Figures) countKinds(p *chain.Payment, outcome chain.Outcome) {
+	if outcome == chain.Paid && p.IsRefund() {
+		f.Refunds++
+	}
 	if outcome == chain.Paid && p.IsCapture() {
 		f.Captures++
 	}

@@ -33,6 +33,7 @@ type report struct {
 	Check struct {
 		Figures struct {
 			Captures    int
+			Refunds     int
 			ByAddedKeys int `json:"by_added_keys"`
 		}
 	}
@@ -140,7 +141,7 @@ func TestTheRetailMixSurvivesAProposersDeath(t *testing.T) {
 	takeTurn(t)
 	scenario := scenarioWith(t, `{"at": "2s", "do": "kill", "target": "proposer", "after_partial": 3, "for": "2s"}`)
 	output := run(t, "bench", "--json", "--seed", "1", "--mix", "retail", "--scenario", scenario)
-	if r := soundReport(t, output); r.Check.Figures.Captures == 0 || r.Check.Figures.ByAddedKeys == 0 {
+	if r := soundReport(t, output); r.Check.Figures.Captures == 0 || r.Check.Figures.Refunds == 0 || r.Check.Figures.ByAddedKeys == 0 {
 		t.Errorf("got %s", output)
 	}
 }

@@ -2,6 +2,7 @@ package load
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -19,7 +20,10 @@ func BenchmarkExecutingRetail(b *testing.B) {
 	l := &Load{config: Config{Balance: shape.Balance}, network: new(chain.Network), quick: newQuickSigner(shape.Accounts)}
 	l.start.Store(new(time.Now()))
 	opening, first := l.openingOf(b, shape), chain.SlotAt(l.chainTime(0))
-	partials := l.partialsOf(Mix(1, 100_000, duration, shape).WithBusyShop(0.3).WithRetail(1, shape))
+	l.config.Schedule = Mix(1, 100_000, duration, shape).WithBusyShop(0.3).WithRetail(1, shape)
+	l.survey = l.config.Schedule.survey(shape)
+	l.desks.capped.Store(true)
+	partials := l.partialsOf(l.config.Schedule)
 	committee := &chain.Committee{Protocol: chain.LatestProtocol}
 	var took []time.Duration
 	for b.Loop() {
@@ -56,13 +60,19 @@ func (l *Load) openingOf(b *testing.B, shape Shape) *ledger.Opening {
 // partialsOf returns each row's unsigned receipt, in the partial block that follows its time.
 func (l *Load) partialsOf(schedule Schedule) [][]chain.Receipt {
 	rows := make([][]Row, schedule.Duration/chain.PartialInterval)
+	refunds := map[uint64]chain.Purchase{}
 	for row := range schedule.Rows {
+		if row.Kind == RefundOrder {
+			l.beginRefund(&row.Order)
+			refunds[row.Number] = l.terms(&row.Order)
+			l.desks.end(&row.Order, endedPaid)
+		}
 		rows[row.At/chain.PartialInterval] = append(rows[row.At/chain.PartialInterval], row)
 	}
 	partials := make([][]chain.Receipt, len(rows))
 	parallel.For(len(rows), func(i int) {
 		for _, row := range rows[i] {
-			r := chain.Receipt{Purchase: l.terms(&row.Order), Lane: row.Validator}
+			r := chain.Receipt{Purchase: cmp.Or(refunds[row.Number], l.terms(&row.Order)), Lane: row.Validator}
 			if r.Payer = l.address(row.Payer); row.ByAddedKey {
 				r.Signer = addedKey(row.Payer).Account()
 			}

@@ -88,6 +88,7 @@ type Load struct {
 	keys        keyring
 	quick       quickSigner
 	unconfirmed unconfirmedKeys
+	desks       refundDesks
 	history     *history.Writer
 	// start is far off until the shops are open.
 	start   atomic.Pointer[time.Time]
@@ -186,6 +187,7 @@ func Prepare(ctx context.Context, config Config) (*Load, error) {
 		tally: tally{results: NewResults()}, tappers: newTappers(), talkers: newCrew(ctx), connections: newCrew(ctx),
 	}
 	l.start.Store(new(time.Now().Add(24 * time.Hour)))
+	l.desks.capped.Store(l.network.Protocol.Rules().CapsRefunds)
 	l.layOut()
 	for _, n := range slices.Concat(l.nodes, l.farNodes) {
 		for i := range n.conns {

@@ -83,6 +83,7 @@ func (l *Load) probe(ctx context.Context, n *node) {
 	l.history.Write(&history.Tip{Exchange: exchange, Result: status})
 	l.tally.final(status.Final.Block, l.since(exchange.Answered))
 	n.stale.Store(status.AsOf.Stale)
+	l.awaitCap(ctx, n)
 	n.troubled.Store(status.AsOf.Stale || status.Role == api.RoleValidator && !status.Voting)
 
 	about, ok := l.samples.pick()

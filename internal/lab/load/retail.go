@@ -46,6 +46,8 @@ type Retail struct {
 	// Fee says that it pays a shop's request, which can be paid once and gives a hundredth of the amount to the fee account.
 	// ByAddedKey has the payer's second key sign.
 	Fee, ByAddedKey bool
+	// Refunded says that a refund of it will follow.
+	Refunded bool
 	// Origin is the hold or the sale that a capture, a release or a refund is about. Its payee is this order's payer.
 	Origin Origin
 }
@@ -58,6 +60,7 @@ type Origin struct {
 	Payer  uint32
 	Kind   OrderKind
 	Fee    bool
+	Entry  chain.Validator
 }
 
 // WithRetail returns a schedule with the same sends, of which most have a fee, and some are holds, captures, refunds or by added keys.
@@ -99,11 +102,14 @@ func (r *retailer) convert(row *Row) {
 	case row.Rows > 1 || row.Amount > r.shape.Balance/2 || int(row.Payee) >= r.shape.Accounts: // Repeats, overdrafts and newcomers stay as they are.
 	case len(r.due) > 0:
 		r.takeSequel(&row.Order)
+		if row.Kind == RefundOrder { // The shop is where it made the sale.
+			row.Validator, row.Entry = row.Origin.Entry, row.Origin.Entry
+		}
 	case r.holds >= 1:
 		r.holds--
 		r.hold(&row.Order)
 	case r.refunds >= 1:
-		r.refunds--
+		r.refunds, row.Refunded = r.refunds-1, true
 		r.follow(&row.Order, Order{Payer: row.Payee, Payee: row.Payer, Amount: 1 + row.Amount/2, Retail: Retail{Kind: RefundOrder}})
 	case r.newKeys >= 1 && !r.hasKey[row.Payer]:
 		r.newKeys, r.hasKey[row.Payer] = r.newKeys-1, true
@@ -132,7 +138,7 @@ func (r *retailer) hold(o *Order) {
 }
 
 func (r *retailer) follow(origin *Order, sequel Order) {
-	sequel.Origin = Origin{origin.Number, origin.Amount, origin.First, origin.Payer, origin.Kind, origin.Fee}
+	sequel.Origin = Origin{origin.Number, origin.Amount, origin.First, origin.Payer, origin.Kind, origin.Fee, origin.Entry}
 	due := int((origin.First + soonestSequel + time.Duration(r.random.Int64N(int64(latestSequel-soonestSequel)))).Milliseconds())
 	r.later[due] = append(r.later[due], sequel)
 }

@@ -18,7 +18,7 @@ func (l *Load) retailTerms(order *Order, plain chain.Purchase) (terms chain.Purc
 		copy(plain.Salt[:], chain.RequestMark)
 	}
 	var err error
-	switch order.Kind {
+	switch refund := l.desks.find(order); order.Kind {
 	case SaleOrder:
 		terms, err = plain.WithSale(chain.Sale{Parts: l.feeOf(order)})
 	case HoldOrder:
@@ -35,9 +35,9 @@ func (l *Load) retailTerms(order *Order, plain chain.Purchase) (terms chain.Purc
 		plain.Payer, plain.Amount = plain.Payee, 0
 		terms, err = plain.WithRelease(placed.ID(l.network.ID), placed.Payer)
 	case RefundOrder:
-		terms = plain
-		terms.Refunds = new(l.originOf(order)).ID(l.network.ID)
-		clear(terms.Salt[:4])
+		if terms = plain; refund != nil { // Until it has begun, its terms are not known.
+			terms = refund.terms
+		}
 	case NewKeyOrder:
 		plain.Payer, plain.Amount = plain.Payee, 0
 		grant := chain.Grant{Rights: chain.MayPay, Budget: l.config.Balance, Period: budgetSeconds}
@@ -58,7 +58,10 @@ func (l *Load) feeOf(order *Order) []chain.Part {
 
 func (l *Load) originOf(order *Order) chain.Purchase {
 	o := &order.Origin
-	terms := l.terms(&Order{Number: o.Number, Payee: order.Payer, Amount: o.Amount, First: o.First, Retail: Retail{Kind: o.Kind, Fee: o.Fee}})
+	terms := l.terms(&Order{
+		Number: o.Number, Payer: o.Payer, Payee: order.Payer, Amount: o.Amount, First: o.First, Entry: o.Entry,
+		Retail: Retail{Kind: o.Kind, Fee: o.Fee, Refunded: order.Kind == RefundOrder},
+	})
 	terms.Payer = l.address(o.Payer)
 	return terms
 }

@@ -13,9 +13,16 @@ func TestTheRetailMixHasItsSharesAndEachSequelNamesItsOrigin(t *testing.T) {
 	shape := Shape{Validators: 4, Accounts: 2000, Balance: 1000 * chain.Unit}
 	l := &Load{config: Config{Balance: shape.Balance}, network: new(chain.Network), keys: make(keyring, 2*shape.Accounts)}
 	l.start.Store(new(time.Now()))
+	l.desks.capped.Store(true)
 	counts, sent := map[string]float64{}, map[chain.ID]chain.Receipt{}
 	for row := range Mix(1, rate, 25*time.Second, shape).WithRetail(1, shape).Rows {
+		if row.Kind == RefundOrder {
+			l.beginRefund(&row.Order)
+		}
 		payment := l.sign(&row.Order, row.Validator)
+		if l.desks.end(&row.Order, endedPaid); payment.CheckEvidence() != nil {
+			t.Fatalf("%+v: %v", row, payment.CheckEvidence())
+		}
 		if _, seen := sent[payment.ID]; seen != row.Again {
 			t.Fatalf("a repeat must have its first row's id, and only a repeat: %+v", row)
 		}

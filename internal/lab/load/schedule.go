@@ -69,13 +69,17 @@ type survey struct {
 	rows int
 	// overdrawn marks the opening accounts whose purchases add up to more than their balance.
 	overdrawn []bool
+	// refunds counts each account's.
+	refunds map[uint32]int
 }
 
 func (s Schedule) survey(shape Shape) survey {
-	result := survey{overdrawn: make([]bool, shape.Accounts)}
+	result := survey{overdrawn: make([]bool, shape.Accounts), refunds: map[uint32]int{}}
 	spent := make([]uint64, shape.Accounts)
 	for row := range s.Rows {
-		result.rows++
+		if result.rows++; row.Kind == RefundOrder {
+			result.refunds[row.Payer]++
+		}
 		if row.Again || row.Transfer || !row.spends() || int(row.Payer) >= shape.Accounts {
 			continue
 		}

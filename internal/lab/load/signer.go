@@ -72,13 +72,24 @@ func (l *Load) terms(order *Order) chain.Purchase {
 		Reference: "order-" + number, Salt: chain.Salt(salt[:]),
 		Expiry: chain.ExpiryAt(l.chainTime(order.First + chain.DefaultLifetime)),
 	}
-	if order.Kind == SaleOrder && !order.Fee {
-		return plain
+	if order.Kind != SaleOrder || order.Fee {
+		plain = l.retailTerms(order, plain)
 	}
-	return l.retailTerms(order, plain)
+	if order.Refunded {
+		return l.steerToRefunder(order, plain)
+	}
+	return plain
 }
 
 func (l *Load) sign(order *Order, lane chain.Validator) chain.Payment {
+	refund, payment := l.desks.find(order), l.signTerms(order, lane)
+	if refund != nil {
+		payment.Attach(&refund.evidence)
+	}
+	return payment
+}
+
+func (l *Load) signTerms(order *Order, lane chain.Validator) chain.Payment {
 	if order.Transfer {
 		return l.signTransfer(order, lane)
 	}

@@ -38,7 +38,7 @@ const (
 // isTap reports whether a row is a tap: a sale whose till and wallet make the README's calls of the Go client.
 func (l *Load) isTap(row *signedRow) bool {
 	draw := float64(binary.BigEndian.Uint32(row.id[12:])) / (1 << 32) // That part of the id is a hash.
-	return l.config.Clients == Shipped && 100*draw < l.config.TapPercent && row.suitsGoClient() && row.Kind == SaleOrder && !row.Fee
+	return l.config.Clients == Shipped && 100*draw < l.config.TapPercent && row.suitsGoClient() && row.Kind == SaleOrder && !row.Fee && !row.Refunded
 }
 
 // tap makes one sale. It times that from its place in the schedule until the till has a proven receipt, so connecting counts.

@@ -22,10 +22,11 @@ func (l *Ledger) legOf(act *chain.Act) Leg {
 }
 
 // decideAct leaves an act void unless it is in time, in its turn and authorized. It then uses its version, even if it is declined.
-func (l *Ledger) decideAct(act *chain.Act, at Context, e *Effect) {
+func (l *Ledger) decideAct(p *chain.Payment, at Context, e *Effect) {
+	act := p.Act
 	g, inTime := l.Governance, at.Slot.Start().Before(act.Deadline.Time())
 	if c, onCase := chain.CaseOf(act.Change); onCase && inTime {
-		l.decideCase(act, c, at, e)
+		l.decideCase(p, c, at, e)
 		return
 	}
 	tooNew := act.Kind() == "compliance" && !at.Protocol.Rules().Freezes || act.Kind() == "unit" && !at.Protocol.Rules().Units

@@ -26,17 +26,22 @@ func (l *Ledger) freezeOf(e *Effect, leg Leg) chain.Reason {
 }
 
 // decideCase is decideAct for a freeze, an unfreeze or a seizure that is in time.
-func (l *Ledger) decideCase(act *chain.Act, c chain.Case, at Context, e *Effect) {
-	key, account := freezesTable.Key(c.Account[:]), l.number(c.Account)
+func (l *Ledger) decideCase(p *chain.Payment, c chain.Case, at Context, e *Effect) {
+	act, key, account := p.Act, freezesTable.Key(c.Account[:]), l.number(c.Account)
 	record, _ := l.Record(key, at.Slot)
 	version, before := readCases(record.Value)
-	if act.Version != version || !authorized(l.Governance, act) {
+	seize, seizes := act.Change.(*chain.Seize)
+	refunds := seizes && seize.Refund != nil
+	if act.Version != version || !authorized(l.Governance, act) || refunds && !at.Protocol.Rules().CapsRefunds {
 		return
 	}
-	_, e.rest.seizes = act.Change.(*chain.Seize)
+	e.rest.seizes = seizes
 	cases, obstacle := changeCases(slices.Clone(before), c.Reference, act.Change)
+	if obstacle == 0 && refunds {
+		obstacle = l.seizedObstacle(p, seize.Refund, at, e)
+	}
 	if e.conclude(cmp.Or(obstacle, l.obstacle(e, at.Seq))); e.Outcome == chain.Declined {
-		cases = before
+		cases, e.rest.writes = before, nil
 	}
 	digest, flags := act.Digest(), l.Flags(account)&^(frozenPaying|frozenReceiving)
 	value := chain.AppendBool(append(binary.BigEndian.AppendUint64(nil, version+1), digest[:]...), e.Outcome == chain.Paid)

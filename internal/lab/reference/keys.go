@@ -28,7 +28,7 @@ const (
 
 // rightsByKind has the kinds with details that need another right than mayPay.
 var rightsByKind = map[string]uint8{
-	"capture": mayCapture, "release": mayCapture, "cancel_request": mayCapture, "payout": mayPayOut,
+	"capture": mayCapture, "release": mayCapture, "cancel_request": mayCapture, "payout": mayPayOut, "refund": mayRefund,
 	"authorize_key": mayManage, "revoke_key": mayManage, "set_guardian": mayManage, "cancel_recovery": mayManage, "keep_only_keys": mayManage,
 	"stop_account": mayGuard, "resume_account": mayGuard, "recover_account": mayGuard,
 }
@@ -197,6 +197,8 @@ func (l *Ledger) hasAuthority(p *chain.Payment, slot chain.Slot, rules chain.Rul
 	case signer == nil, signer.expired(ring.now), signer.Limits.Rights&right == 0 && !resigns:
 		return false
 	case right == mayRefund && signer.lacksBound(rules):
+		return false
+	case kind == "refund" && len(p.Details.Data()) == unprovenSwapSize && signer.Limits.Rights&(mayPay|mayPayOut) == 0:
 		return false
 	case ring.Stopped && (right != mayManage || !signer.isOwner()):
 		return false

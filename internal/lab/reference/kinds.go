@@ -19,6 +19,8 @@ type Context struct {
 	Settled bool
 	// HasSettled says the same of any other id.
 	HasSettled func(chain.ID) bool
+	// InPast says whether a hash is a peak of the partial block's ancestors, or belongs to the base of an ended chain.
+	InPast func(chain.Hash) bool
 	// Enact decides an authorized act that does not concern money, such as a change of the
 	// validators. It gets the state before, and as it would be with the version used. It returns the state after, or nil to decline.
 	Enact func(act *chain.Act, before, after *chain.Governance) *chain.Governance
@@ -34,7 +36,7 @@ func (l *Ledger) Decide(p *chain.Payment, at Context) Effect {
 	case at.Settled:
 		e.Outcome = chain.Duplicate
 	case p.Act != nil:
-		l.decideAct(p.Act, at, &e)
+		l.decideAct(p, at, &e)
 	case !l.fits(p, at, &e):
 	default:
 		if e.conclude(l.obstacle(&e, at.Seq)); e.Outcome == chain.Paid && e.Holds() && p.Details.Kind().Name == "hold" && at.Protocol.Rules().HoldsAreCapturable {
@@ -62,8 +64,8 @@ func (l *Ledger) read(p *chain.Payment, version chain.Protocol, e *Effect) bool 
 	case p.Transfer != nil:
 		e.ByNonce = true
 		return (p.Amount == 0 || p.Payee != nobody) && l.Exists(e.first.From) && p.Nonce == l.nonces[e.first.From]
-	case p.Details.IsZero(): // a purchase or a refund
-		return p.Amount > 0 && p.Payee != nobody
+	case p.Details.IsZero(): // a purchase, or a refund of the kind that only earlier versions have
+		return p.Amount > 0 && p.Payee != nobody && (p.Refunds == chain.ID{} || !version.Rules().CapsRefunds)
 	}
 	switch name := p.Details.Kind().Name; name {
 	case "sale":
@@ -78,6 +80,8 @@ func (l *Ledger) read(p *chain.Payment, version chain.Protocol, e *Effect) bool 
 		return possibleKeyChange(p) && version.Rules().KeepsOnlyKeys
 	case "authorize_key", "revoke_key", "set_guardian", "cancel_recovery", "stop_account", "resume_account", "recover_account":
 		return possibleKeyChange(p) && version.Rules().AccountKeys && !readKeyChange(p).granted.lacksBound(version.Rules())
+	case "refund":
+		return p.Amount > 0 && p.Payee != nobody && mayBeRefunded(p) && version.Rules().CapsRefunds
 	case "payout":
 		return p.Amount > 0 && p.Payee != nobody && version.Rules().Payouts
 	case "locker": // Only tests have it: see package kindtest.
@@ -95,6 +99,8 @@ func (l *Ledger) fits(p *chain.Payment, at Context, e *Effect) bool {
 	switch p.Details.Kind().Name {
 	case "sale":
 		return e.unless(l.closeRequest(p, at, e))
+	case "refund":
+		return l.refund(p, at, e)
 	case "payout":
 		return l.payRow(p, at, e)
 	case "hold":

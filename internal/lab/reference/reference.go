@@ -38,6 +38,8 @@ type Ledger struct {
 	records   records
 	log       recordLog
 	prints    settledPrints
+	// refunded adds up the refunds that have been counted. It is a second opinion on the trees, and no part of the state.
+	refunded map[refunded]chain.Amount
 	// stored is the size of all records that have an owner.
 	stored uint64
 	// second is that of the latest partial block, or zero.
@@ -55,7 +57,7 @@ func New(number func(chain.Address) Account, address func(Account) chain.Address
 func (l *Ledger) Clone() *Ledger {
 	c := *l
 	c.balances, c.exists, c.opened = slices.Clone(l.balances), slices.Clone(l.exists), slices.Clone(l.opened)
-	c.nonces, c.ranks = maps.Clone(l.nonces), maps.Clone(l.ranks)
+	c.nonces, c.ranks, c.refunded = maps.Clone(l.nonces), maps.Clone(l.ranks), maps.Clone(l.refunded)
 	c.standings, c.records, c.log = maps.Clone(l.standings), l.records.clone(), l.log.clone()
 	c.prints = l.prints.clone()
 	return &c
@@ -64,7 +66,7 @@ func (l *Ledger) Clone() *Ledger {
 // Reset closes all accounts, and keeps room for so many.
 func (l *Ledger) Reset(governance *chain.Governance, room int) {
 	l.balances, l.exists, l.opened = slices.Grow(l.balances[:0], room), slices.Grow(l.exists[:0], room), slices.Grow(l.opened[:0], room)
-	l.Governance, l.nonces, l.ranks = governance, map[Account]uint64{}, map[Account]int{}
+	l.Governance, l.nonces, l.ranks, l.refunded = governance, map[Account]uint64{}, map[Account]int{}, map[refunded]chain.Amount{}
 	l.standings, l.records, l.log, l.stored, l.second = map[Account]chain.Standing{}, newRecords(), newRecordLog(), 0, 0
 	l.prints = newSettledPrints()
 }
@@ -116,7 +118,8 @@ type rest struct {
 	governance *chain.Governance
 	seizes     bool
 	// fence is put up if the payment is declined.
-	fence *chain.Record
+	fence   *chain.Record
+	refunds *refunded
 	lasting
 }
 
@@ -158,6 +161,9 @@ func (l *Ledger) Apply(e *Effect) {
 		} else if leg.To != Outside {
 			l.Credit(leg.To, leg.Amount)
 		}
+	}
+	if e.rest != nil && e.rest.refunds != nil && e.Outcome == chain.Paid {
+		l.refunded[*e.rest.refunds] += e.first.Amount
 	}
 	if e.rest != nil && (e.Outcome == chain.Paid || e.rest.governance != nil) { // An act keeps its records even if it is declined.
 		l.applyLasting(&e.rest.lasting)

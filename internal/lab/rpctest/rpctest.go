@@ -164,9 +164,14 @@ func (c *Cluster) Close() {
 }
 
 // Run grows the chain by the clock from the accepted sends. Every node that is not stale follows it.
-func (c *Cluster) Run() {
+func (c *Cluster) Run() { c.RunFrom(nil) }
+
+// RunFrom is Run for a chain that a test has begun by hand at a node, if that is not nil.
+func (c *Cluster) RunFrom(begun *Node) {
 	proposer := c.NewNode(replica.Options{})
-	c.Proposer = proposer
+	if c.Proposer = proposer; begun != nil {
+		proposer.Follow(begun.Node)
+	}
 	c.Slot = chain.SlotAt(time.Now().Add(c.Ahead))
 	c.step(proposer)
 	c.running.Go(func() {

@@ -51,6 +51,9 @@ func (r *record) execute(p *partial, subs []*chain.SubBlock) {
 			if r.w.hasKeys {
 				r.keys.check(r.w, p, &receipt)
 			}
+			if r.w.hasRefunds && receipt.Outcome == chain.Paid {
+				p.paid = append(p.paid, new(receipt))
+			}
 			if receipt.Outcome.Settles() {
 				placed := api.Receipt{Receipt: receipt, Seq: p.Seq, Block: p.Block, Part: p.Part, Index: uint32(len(receipts)), Time: api.TimeOf(p.Slot)}
 				r.settlements[s.ID] = append(r.settlements[s.ID], settlement{p, placed})

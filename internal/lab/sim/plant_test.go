@@ -378,6 +378,7 @@ func TestPlantedBugsInMoneyAreFound(t *testing.T) {
 	findPlants(t, stormyMoney, 200, moneyPlants)
 	findPlants(t, stormyFreezes, 200, freezePlants)
 	findPlants(t, stormyRetail, 200, retailPlants)
+	findPlants(t, stormyRefunds, 100, refundPlants)
 	findPlants(t, stormyKeys, 100, keyPlants)
 }
 
@@ -398,7 +399,7 @@ const root = "../../.."
 
 // This takes no time, and runs with -short too. So whoever moves planted code hears of it before any hunt begins.
 func TestEveryPlantStillApplies(t *testing.T) {
-	for _, plant := range slices.Concat(append(slices.AppendSeq(slices.Collect(maps.Values(loadPlants)), maps.Values(callPlants)), plants, anchorPlants, sealPlants, unitPlants, turncoatPlants, forkPlants, reseatPlants, epochPlants, epochEndPlants, readinessPlants, growthPlants, restartPlants, cutShortPlants, ordinaryRestartPlants, moneyPlants, freezePlants, retailPlants, keyPlants, forgerPlants)...) {
+	for _, plant := range slices.Concat(append(slices.AppendSeq(slices.Collect(maps.Values(loadPlants)), maps.Values(callPlants)), plants, anchorPlants, sealPlants, unitPlants, turncoatPlants, forkPlants, reseatPlants, epochPlants, epochEndPlants, readinessPlants, growthPlants, restartPlants, cutShortPlants, ordinaryRestartPlants, moneyPlants, freezePlants, retailPlants, refundPlants, keyPlants, forgerPlants)...) {
 		if _, err := applyEdits(plant.edits); err != nil {
 			t.Errorf("%s: %v", plant.name, err)
 		}

@@ -41,6 +41,8 @@ type partial struct {
 	subBlocks []*subBlock
 	marks     []chain.Mark
 	ledger    *reference.Ledger
+	// paid holds its paid receipts, in runs that have refunds.
+	paid []*chain.Receipt
 	// forged says that it or an ancestor holds a payment that its payer did not sign.
 	forged bool
 	// outside says that a node may lock it, though it is not in the chain. It is then either of a second

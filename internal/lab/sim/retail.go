@@ -81,6 +81,8 @@ func (r *retailers) capture(placed chain.Purchase) (chain.Purchase, error) {
 
 func (w *world) countRetail(p *chain.Payment, effect *reference.Effect) {
 	w.reachIf(Split, effect.Outcome == chain.Paid && !p.IsHold() && p.Total() > p.Amount)
+	w.reachIf(Refund, p.IsRefund() && effect.Outcome == chain.Paid)
+	w.reachIf(OvertakenRefund, effect.Reason == chain.RefundOvertaken)
 	w.reachIf(Capture, p.IsCapture() && effect.Outcome == chain.Paid)
 	w.reachIf(EarlyCapture, p.IsCapture() && effect.Outcome == chain.Void)
 	w.reachIf(LateCapture, p.IsCapture() && effect.Reason == chain.HoldClosed)

@@ -36,6 +36,7 @@ func variantOf(weather Weather) (v variant, ok bool) {
 		stormyOldRecords:    {[]Weather{stormy, stormyBackups, stormyChanges}, plan.withOldRecords},
 		stormyAnchors:       {anchoredStorms, plan.withAnchors},
 		stormySomeAnchors:   {anchoredStorms, plan.withSomeAnchors},
+		stormyRefunds:       {[]Weather{stormyRetail}, plan.withRefunds},
 		stormyUnits:         {[]Weather{stormyRetail, stormyRetail, stormyKeys, stormyRequests}, plan.withUnits},
 	}[weather]
 	return v, ok

@@ -15,9 +15,11 @@ const warmUp = 2 * time.Second
 
 // wallets are all the payers. They remember every acceptance.
 type wallets struct {
-	w     *world
-	nonce uint64
-	sends []*send
+	// evidence has that of each refund, for whenever it is signed again.
+	evidence map[chain.Purchase]*chain.RefundEvidence
+	w        *world
+	nonce    uint64
+	sends    []*send
 	// transfers are all that were signed, accepted or not.
 	transfers []chain.Payment
 	subBlocks map[laneMark]*subBlock
@@ -100,7 +102,11 @@ func (w *world) drawAmount() chain.Amount {
 func (ws *wallets) sign(purchase chain.Purchase, lane chain.Validator) chain.Payment {
 	w := ws.w
 	ws.nonce++
-	return purchase.Sign(w.genesis.Network.ID, lane, ws.nonce, w.accountKeys[slices.Index(w.addresses, purchase.Payer)])
+	payment := purchase.Sign(w.genesis.Network.ID, lane, ws.nonce, w.accountKeys[slices.Index(w.addresses, purchase.Payer)])
+	if evidence := ws.evidence[purchase]; evidence != nil {
+		payment.Attach(evidence)
+	}
+	return payment
 }
 
 func (ws *wallets) submit(payment chain.Payment) {

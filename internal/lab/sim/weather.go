@@ -126,7 +126,7 @@ var (
 	lightWeathers = []Weather{
 		fair, oneCrash, stormy, fairChanges, stormyChanges, stormyCheckedChanges, stormyHastyChanges, stormyBackups, stormyEpochEnds, stormyGrowth, stormyFirstStart, stormyRestarts, stormyMoney, stormyFreezes, stormyRetail, stormyKeys, stormyRequests, stormyForgers, fortyForgers,
 		stormyMoves, stormyMovedMajority, stormyOldEpochs, stormyFounders, stormyRestartsInChanges, stormyEnds, stormyForks, stormySeals, stormyTwins, fortyTwins,
-		stormyRestartSeats, stormyRestartLosses, stormyGrowthClocks, stormyTwinsLosses, stormyOldRecords, stormyUnits, stormyAnchors, stormySomeAnchors,
+		stormyRestartSeats, stormyRestartLosses, stormyGrowthClocks, stormyTwinsLosses, stormyOldRecords, stormyUnits, stormyAnchors, stormySomeAnchors, stormyRefunds,
 	}
 	// loadedWeathers are those that a seed may choose.
 	loadedWeathers = []Weather{lossyLinks, relayedLane, checkOverload, diskOverload, uplinkOverload, hotLane}

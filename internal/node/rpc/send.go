@@ -125,6 +125,9 @@ func (c *call) checkPayment(payment *chain.Payment) *api.Error {
 	if refusal := checkInEpoch(c.server.Replica.Network(), payment); refusal != nil {
 		return refusal
 	}
+	if err := payment.CheckEvidence(); err != nil { // The lane checks it again with the signature, but cannot say what is wrong.
+		return api.Refusef(api.CodeMalformed, "%v", err)
+	}
 	if refusal := c.checkAuthority(payment); refusal != nil {
 		return refusal
 	}

@@ -306,7 +306,7 @@ func (r *replay) execute(parent *ledger.Layer, p *partial, summary *Summary) (*l
 	if err := p.CheckCommitments(p.receipts, committee.Version()); err != nil {
 		return nil, err
 	}
-	layer, err := r.ledger.Verify(parent, committee, p.Slot, p.receipts, p.parties)
+	layer, err := r.ledger.After(chain.Past{Ancestors: r.ancestors, Parent: r.Network.Parent}).Verify(parent, committee, p.Slot, p.receipts, p.parties)
 	if err != nil {
 		return nil, fmt.Errorf("executing partial block %d does not give its receipts root: %w", p.Seq, err)
 	}

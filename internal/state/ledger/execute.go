@@ -12,10 +12,29 @@ import (
 // ErrFalseReceipt is wrapped by the error about an outcome that execution does not give.
 var ErrFalseReceipt = errors.New("false receipt")
 
+// An Executor runs a partial block that has a certain past.
+type Executor struct {
+	*Ledger
+	past *chain.Past
+}
+
+// After returns the executor for the partial block that follows a past.
+func (l *Ledger) After(past chain.Past) Executor { return Executor{l, &past} }
+
+// Execute is [Executor.Execute] outside any chain, where nothing has a past.
+func (l *Ledger) Execute(parent *Layer, committee *chain.Committee, slot chain.Slot, receipts []chain.Receipt, parties []Parties) *Layer {
+	return Executor{Ledger: l}.Execute(parent, committee, slot, receipts, parties)
+}
+
+// Verify is [Executor.Verify] outside any chain.
+func (l *Ledger) Verify(parent *Layer, committee *chain.Committee, slot chain.Slot, receipts []chain.Receipt, parties []Parties) (*Layer, error) {
+	return Executor{Ledger: l}.Verify(parent, committee, slot, receipts, parties)
+}
+
 // Execute runs one partial block's payments in order on top of parent, and sets
 // each receipt's Outcome and Reason. It changes neither the ledger nor the parent. The parties are Resolve's, or nil.
-func (l *Ledger) Execute(parent *Layer, committee *chain.Committee, slot chain.Slot, receipts []chain.Receipt, parties []Parties) *Layer {
-	layer := parent.child(committee, slot, len(receipts))
+func (l Executor) Execute(parent *Layer, committee *chain.Committee, slot chain.Slot, receipts []chain.Receipt, parties []Parties) *Layer {
+	layer := parent.child(committee, l.past, slot, len(receipts))
 	_ = l.run(layer, receipts, parties, func(i int, outcome chain.Outcome, reason chain.Reason) error {
 		receipts[i].Outcome, receipts[i].Reason = outcome, reason
 		return nil
@@ -24,8 +43,8 @@ func (l *Ledger) Execute(parent *Layer, committee *chain.Committee, slot chain.S
 }
 
 // Verify is like Execute, but compares the outcomes and reasons instead of setting them.
-func (l *Ledger) Verify(parent *Layer, committee *chain.Committee, slot chain.Slot, receipts []chain.Receipt, parties []Parties) (*Layer, error) {
-	layer := parent.child(committee, slot, len(receipts))
+func (l Executor) Verify(parent *Layer, committee *chain.Committee, slot chain.Slot, receipts []chain.Receipt, parties []Parties) (*Layer, error) {
+	layer := parent.child(committee, l.past, slot, len(receipts))
 	err := l.run(layer, receipts, parties, func(i int, outcome chain.Outcome, reason chain.Reason) error {
 		switch r := &receipts[i]; {
 		case outcome != r.Outcome:
@@ -186,7 +205,7 @@ func (x *execution) Settled(id chain.ID) bool {
 }
 
 func (x *execution) Place() chain.Place {
-	return chain.Place{Seq: x.layer.seq, Slot: x.layer.slot, Committee: x.layer.committee}
+	return chain.Place{Seq: x.layer.seq, Slot: x.layer.slot, Committee: x.layer.committee, Past: x.layer.past}
 }
 
 func (x *execution) Governance() *chain.Governance { return x.layer.governance }

@@ -24,6 +24,7 @@ type Layer struct {
 	governance *chain.Governance
 	// committee is that of the partial block's epoch, which an act may change.
 	committee *chain.Committee
+	past      *chain.Past
 }
 
 // tables holds a layer's changes. Its memory goes to a new layer once those are merged.
@@ -66,10 +67,10 @@ func cleared[S ~[]T, T any](s S, n int) S {
 	return s
 }
 
-func (y *Layer) child(committee *chain.Committee, slot chain.Slot, payments int) *Layer {
+func (y *Layer) child(committee *chain.Committee, past *chain.Past, slot chain.Slot, payments int) *Layer {
 	return &Layer{
 		parent: y, tables: newTables(payments), seq: y.seq + 1, slot: slot, accounts: y.accounts,
-		stored: y.stored, swept: y.swept, governance: y.governance.During(committee), committee: committee,
+		stored: y.stored, swept: y.swept, governance: y.governance.During(committee), committee: committee, past: past,
 	}
 }
 

@@ -34,7 +34,7 @@ func (m *model) drawSigned(t *rapid.T) chain.Payment {
 		return p
 	case way == "change":
 		p.Purchase = m.drawKeyChange(t, p.Expiry)
-	case way == "keyed account" && p.Payer != p.Payee:
+	case way == "keyed account" && p.Payer != p.Payee && !p.Details.OfRefund():
 		p.Payer = keyedAccounts.Draw(t, "account")
 	}
 	ring := m.keyring(p.Payer)

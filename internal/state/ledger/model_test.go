@@ -27,6 +27,7 @@ type model struct {
 	holds   []chain.Hold
 	version chain.Protocol
 	guarded chain.Slot
+	trail   refundTrail
 }
 
 // The issuer's account has the number after those of the others.
@@ -50,7 +51,7 @@ func addressOf(number int) chain.Address {
 }
 
 func (m model) child(slot chain.Slot) model {
-	return model{m.Clone(), slices.Clone(m.settled), maps.Clone(m.used), m.seq + 1, slot, m.holds, m.version, m.guarded}
+	return model{m.Clone(), slices.Clone(m.settled), maps.Clone(m.used), m.seq + 1, slot, m.holds, m.version, m.guarded, m.trail}
 }
 
 func (m *model) accounts() (all []chain.Account) {
@@ -62,7 +63,9 @@ func (m *model) accounts() (all []chain.Account) {
 
 func (m *model) execute(p *chain.Payment, index int) (chain.Outcome, chain.Reason) {
 	settled := func(id chain.ID) bool { return m.used[id] }
-	effect := m.Decide(p, reference.Context{Seq: m.seq, Slot: m.slot, Protocol: m.version, GuardedFrom: m.guarded, Settled: settled(p.ID), HasSettled: settled})
+	inPast := func(hash chain.Hash) bool { return slices.Contains(m.trail.peaks, hash) }
+	effect := m.Decide(p, reference.Context{Seq: m.seq, Slot: m.slot, Protocol: m.version, GuardedFrom: m.guarded, Settled: settled(p.ID), HasSettled: settled, InPast: inPast})
+	m.trail.note(p, effect.Outcome)
 	m.noteHold(p, effect.Outcome)
 	if m.Apply(&effect); effect.Outcome.Settles() && p.Transfer == nil {
 		m.used[p.ID] = true
@@ -116,7 +119,7 @@ func (m *model) draw(t *rapid.T) chain.Payment {
 			p.Payee, p.Amount = old.Owner, 1+p.Amount/8
 		}
 	case "refund":
-		p.Refunds = chain.ID{1}
+		m.trail.drawRefund(t, &p)
 	case "transfer":
 		p.Nonce, p.Expiry = m.Nonce(numberOf(p.Payer))+early(), chain.Never
 		p.Transfer = &chain.Transfer{Nonce: p.Nonce}
@@ -211,7 +214,7 @@ func (w *twins) run(t failer, m *model, payments int, draw func() chain.Payment)
 		want[i].Outcome, want[i].Reason = m.execute(&p, i)
 	}
 	m.EndPartial(m.slot, payments)
-	layer := w.ledger.Execute(w.layers[top], &chain.Committee{Protocol: m.version, GuardedFrom: m.guarded}, m.slot, receipts, nil)
+	layer := w.ledger.After(chain.Past{Ancestors: chain.Accumulator{Peaks: m.trail.peaks}}).Execute(w.layers[top], &chain.Committee{Protocol: m.version, GuardedFrom: m.guarded}, m.slot, receipts, nil)
 	for i, r := range receipts {
 		if r != want[i] {
 			t.Fatalf("payment %d, a %s, is %s for %s, want %s for %s", i, r.Kind().Name, r.Outcome, r.Reason, want[i].Outcome, want[i].Reason)

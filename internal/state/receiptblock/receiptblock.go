@@ -40,10 +40,10 @@ func Append(b []byte, receipts []chain.Receipt, parties []ledger.Parties, slot c
 			continue
 		}
 		form := formOf(&r.Purchase)
-		switch b = appendAccount(appendForm(b, form+len(r.Reference), r), r.Payer, parties[i].Payer); form {
-		case formDetailed:
+		if b = appendAccount(appendForm(b, form+len(r.Reference), r), r.Payer, parties[i].Payer); form == formDetailed {
 			b = r.Details.Append(b)
-		case formRefund:
+		}
+		if r.IsRefund() {
 			b = append(b, r.Refunds[:]...)
 		}
 		b = appendAccount(b, r.Payee, parties[i].Payee)
@@ -137,7 +137,9 @@ func (from Reader) Read(d *chain.Decoder, receipts []chain.Receipt, parties []le
 		switch {
 		case form >= formDetailed:
 			length = form - formDetailed
-			r.Details.Read(d)
+			if r.Details.Read(d); r.Details.OfRefund() {
+				r.Refunds = chain.ReadID(d)
+			}
 		case form >= formRefund:
 			length, r.Refunds = form-formRefund, chain.ReadID(d)
 		}

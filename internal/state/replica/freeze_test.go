@@ -41,8 +41,7 @@ func TestNoKindOfPaymentEmptiesAFrozenAccount(t *testing.T) {
 		network.Act(0, &chain.Freeze{Case: chain.Case{Account: chaintest.EthereumAddress(0), Reference: "17"}}, officers[0]),
 	))
 
-	refund := network.Purchase(debtor, friend, 5)
-	refund.Refunds = network.ID(owes)
+	refund := network.Refund(network.Purchase(debtor, friend, 5), network.Purchase(friend, debtor, 5))
 	expect(chain.PayerFrozen, node.Finalize(
 		network.Purchase(debtor, friend, 5), refund, valid(network.Purchase(debtor, friend, 5).WithSale(until)),
 		valid(network.Purchase(debtor, customer, 5).WithSale(chain.Sale{Parts: gift})), capture(friend, owes), capture(debtor, isOwed, gift...),

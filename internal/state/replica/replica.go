@@ -160,7 +160,7 @@ func (r *Writer) ExecuteSubBlocks(parent *Executed, epoch chain.Epoch, slot chai
 
 func (r *Writer) execute(parent *Executed, epoch chain.Epoch, slot chain.Slot, receipts []chain.Receipt, all Prepared) *Executed {
 	executed := &Executed{parties: all.parties, ancestors: parent.lineage()}
-	executed.layer = r.ledger.Execute(parent.layer, r.Epochs.committeeOf(epoch), slot, receipts, all.parties)
+	executed.layer = r.after(executed.ancestors).Execute(parent.layer, r.Epochs.committeeOf(epoch), slot, receipts, all.parties)
 	executed.governance = executed.layer.Governance()
 	executed.Receipts, executed.Header.Ancestors = receipts, executed.ancestors.Root()
 	executed.Header.Count, executed.Header.Receipts = uint32(len(receipts)), r.receiptsRoot(all, receipts)
@@ -194,11 +194,16 @@ func (r *Writer) VerifyDecoded(parent *Executed, frame Decoded) (*Executed, erro
 	parties := make([]ledger.Parties, len(frame.Receipts))
 	copy(parties, frame.parties)
 	r.inShares(len(parties), func(_, first, end int) { r.ledger.Complete(parties[first:end], frame.Receipts[first:end]) })
-	layer, err := r.ledger.Verify(parent.layer, committee, frame.Header.Slot, frame.Receipts, parties)
+	ancestors := parent.lineage()
+	layer, err := r.after(ancestors).Verify(parent.layer, committee, frame.Header.Slot, frame.Receipts, parties)
 	if err != nil {
 		return nil, fmt.Errorf("partial block %d: %w", frame.Header.Seq, err)
 	}
-	return &Executed{Frame: *frame.Frame, governance: layer.Governance(), layer: layer, parties: parties, ancestors: parent.lineage()}, nil
+	return &Executed{Frame: *frame.Frame, governance: layer.Governance(), layer: layer, parties: parties, ancestors: ancestors}, nil
+}
+
+func (r *Writer) after(ancestors chain.Accumulator) ledger.Executor {
+	return r.ledger.After(chain.Past{Ancestors: ancestors, Parent: r.Network().Parent})
 }
 
 // Adopt makes a child of Head the head. Readers see it after Show.

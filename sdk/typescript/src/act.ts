@@ -7,7 +7,7 @@ import { MalformedError } from "./errors.js";
 import type { Kind } from "./kind.js";
 import { parseAddress } from "./money.js";
 import { checkMembers } from "./options.js";
-import { checkPayee, encodeReference, idOf } from "./purchase.js";
+import { checkPayee, encodeEnding, encodeReference, idOf } from "./purchase.js";
 import { type Signer, addressOf } from "./signer.js";
 
 const KIND_ACT = 3;
@@ -102,6 +102,8 @@ export class DecodedAct {
   /** The account whose case the act concerns, if any. */
   readonly caseOf?: Address;
   readonly #money: Pick<Execution, "payer" | "payee" | "amount"> & { reference: Uint8Array };
+  /** Takes the place of the reference in the id of a seizure that names a payment. */
+  readonly #ending?: Uint8Array;
 
   constructor(act: Act) {
     const raw = (this.raw = fromHex(act.raw));
@@ -124,6 +126,15 @@ export class DecodedAct {
       const named = { payer: account, reference: reference() };
       this.#money =
         kind === "seize" ? { ...named, payee: address(), amount: amount() } : { ...named, payee: NOBODY, amount: "0" };
+      if (kind === "seize" && this.#money.amount === "0") {
+        // It names a payment, and has a refund's details and evidence.
+        const sized = () => take(raw[at]! < 128 ? take(1)[0]! : take(1)[0]! - 128 + 128 * take(1)[0]!);
+        const [refunds, details] = [toHex(take(32)), { kind: "refund", raw: toHex(sized()) }];
+        sized();
+        const name = new TextDecoder("utf-8", { ignoreBOM: true }).decode(named.reference.subarray(1));
+        this.#money.amount = amount();
+        this.#ending = encodeEnding({ reference: name, refunds, details });
+      }
       [this.subject, this.caseOf] = [caseSubject(account), account];
       if (kind === "freeze") take(1);
     }
@@ -146,7 +157,7 @@ export class DecodedAct {
 
   /** Returns the id of the act when it is wrapped with this expiry. */
   id(expiry: number): Hex {
-    return actId({ ...this.#money, expiry }, this.#money.reference, this.raw);
+    return actId({ ...this.#money, expiry }, this.#ending ?? this.#money.reference, this.raw);
   }
 
   /** Returns the payment that carries the act through one lane, for `kestrel_send`. */
@@ -176,8 +187,6 @@ export function describesAct(act: Act, receipt: Execution): boolean {
     (kind ? act.kind === kind : !(act.kind in CODES)) &&
     act.version === Number(toBigInt(raw.slice(VERSION_AT, DEADLINE_AT))) &&
     receipt.salt === NO_SALT &&
-    receipt.refunds === undefined &&
-    receipt.details === undefined &&
-    receipt.id === actId(receipt, encodeReference(receipt.reference, 0), raw)
+    receipt.id === actId(receipt, encodeEnding(receipt), raw)
   );
 }

@@ -31,6 +31,7 @@ export type Reason =
   | "overtaken"
   | "withdrawn"
   | "request_cancelled"
+  | "refund_overtaken"
   | "request_too_old"
   | "payout_changed"
   | "odd_amount"

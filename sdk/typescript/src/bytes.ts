@@ -38,6 +38,7 @@ export const Tag = {
   payoutList: 51,
   endorsement: 40,
   login: 41,
+  tally: 70,
 } as const;
 
 export function hash(tag: (typeof Tag)[keyof typeof Tag], ...parts: Uint8Array[]): Uint8Array {

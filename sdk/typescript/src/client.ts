@@ -59,7 +59,15 @@ import {
   checkMembers,
   checkSwitches,
 } from "./options.js";
-import { type CaseOrder, type Freezes, encodeCaseOrder, freezesKey, parseFreezes, signCase } from "./freeze.js";
+import {
+  type CaseOrder,
+  type Freezes,
+  type Seizure,
+  encodeCaseOrder,
+  freezesKey,
+  parseFreezes,
+  signCase,
+} from "./freeze.js";
 import { Parent, waitInLineage } from "./parent.js";
 import { parseParts, sumOf } from "./parts.js";
 import { type Payout, type PayoutOptions, PayoutRun, type RowResult } from "./payout.js";
@@ -80,7 +88,10 @@ import {
 import { MAX_RECORD_KEYS, checkRecord, unprovenRecords } from "./records.js";
 import { Pursuit } from "./pursuit.js";
 import { type SignedPurchase, checkSigned, lanesNear } from "./relay.js";
+import { underBase, underPeak } from "./refund-proof.js";
+import { namePayment } from "./refund-seizure.js";
 import { type Refund, Refunder } from "./refund.js";
+import { type RefundChain, Refundable } from "./refundable.js";
 import { REQUEST_LIFETIME_MS, type Sale, isGuarded, newRequest, plainTerms } from "./request-new.js";
 import {
   type PayOptions,
@@ -532,19 +543,40 @@ export class Client {
    * Pays money back to a payment's payer, and returns once that has reached the level. The key is the payee's.
    *
    * It is safe to call again after any error, however late, and from several processes at once. A payment gets one
-   * refund for each reference, and its refunds never add up to more than its amount. A repeated call returns the
+   * refund for each reference, and the ledger keeps their sum within its amount. A repeated call returns the
    * first one's receipt. That lacks a proof, and is the index's word, only if the nodes in reach have pruned it.
    *
-   * The clients keep that limit, and the ledger does not: whoever has the key can pay any amount and call it a refund.
-   * The index must be one that you trust. While it is behind the chain, this waits for it until the signal aborts.
+   * The index must hold the payee's account. While it is behind the chain, this waits for it until the signal aborts.
+   * A key that may only refund must also prove the payment, so for an old one the client needs an archive among its nodes.
    *
    * It throws a RefundError, one of the errors of `pay`, or one of the index's.
    */
   async refund(key: Signer, index: Index, refund: Refund, options: LevelOptions = {}): Promise<IndexedPayment> {
     checkMembers(options, LEVEL_OPTIONS);
     return this.#withIndex(options.signal, (chain, signal) =>
-      new Refunder(chain, key, index.readAs(key), refund, { ...options, signal }).run(),
+      new Refunder(this.#forRefunds(chain, signal), key, index.readAs(key), refund, { ...options, signal }).run(),
     );
+  }
+
+  /**
+   * Returns a seizure, for `signCase`, that counts as a refund of a payment, so that the frozen account cannot give that back
+   * a second time. It must go to the payment's payer, and take no more than is left. Call it once the account is frozen.
+   */
+  async namePayment(index: Index, order: Seizure, payment: Hex, options: Options = {}): Promise<Seizure> {
+    checkMembers(options, OPTIONS);
+    encodeCaseOrder(order);
+    const account = parseAddress(order.account);
+    return this.#withIndex(options.signal, (chain, signal) =>
+      namePayment(new Refundable(this.#forRefunds(chain, signal), index, payment, account, { signal }), order),
+    );
+  }
+
+  #forRefunds(chain: HoldChain, signal: AbortSignal): RefundChain {
+    const provePaid = (receipt: ProvenReceipt) => {
+      const parent = this.#parentOf(receipt);
+      return parent ? underBase(parent, receipt, signal) : underPeak(new Tour(this.#nodes, signal), receipt);
+    };
+    return { ...chain, provePaid, learnEpoch: () => this.status({ signal }) };
   }
 
   /**

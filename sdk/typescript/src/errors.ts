@@ -241,7 +241,7 @@ export class ExpiredError extends KestrelError {
 }
 
 /**
- * A refund will never execute, because a rival with the same id did: one that differs only in its amount or its
+ * A refund from before version 5 will never execute, because a rival with the same id did: one that differs only in its amount or its
  * reference. No other kind of purchase can end so.
  */
 export class SupersededError extends KestrelError {

@@ -18,8 +18,10 @@ const [LAST_AT, TOOK_EFFECT_AT, CASES_AT] = [8, 40, 41];
 export type CaseOrder = { account: string; reference: string } & (
   | { kind: "freeze"; /** Stops payments to the account too. */ receiving?: boolean }
   | { kind: "unfreeze" }
-  | { kind: "seize"; to: string; amount: Amount }
+  | { kind: "seize"; to: string; amount: Amount; /** `Client.namePayment` sets it. */ refund?: Hex }
 );
+
+export type Seizure = Extract<CaseOrder, { kind: "seize" }>;
 
 /** An account is frozen if it has any open `cases`. The rest is the version of its subject. */
 export type Freezes = Governance["versions"][number] & { cases: { reference: string; receiving: boolean }[] };
@@ -60,11 +62,15 @@ function encodeRest(order: CaseOrder): Uint8Array {
       checkMembers(order, common);
       return new Uint8Array();
     case "seize":
-      checkMembers(order, { ...common, to: 1, amount: 1 });
+      checkMembers(order, { ...common, to: 1, amount: 1, refund: 1 });
       if (order.amount === "0" || parseAddress(order.to) === parseAddress(order.account)) {
         throw new MalformedError("a seizure moves more than nothing, to another account");
       }
-      return join(bytes20(checkPayee(parseAddress(order.to))), millionths(order.amount));
+      return join(
+        bytes20(checkPayee(parseAddress(order.to))),
+        order.refund === undefined ? new Uint8Array() : join(millionths("0"), fromHex(order.refund)),
+        millionths(order.amount),
+      );
   }
   throw new MalformedError('want the kind "freeze", "unfreeze" or "seize"');
 }

@@ -56,13 +56,13 @@ function flawOf({ rights, expires, max_payment, budget, period, payees }: Grant<
   return undefined;
 }
 
-/** Refuses a key that is not meant to pay, but could give anybody any amount by calling that a refund. */
+/** Refuses a key that is not meant to pay, but could give back every sale that its account has ever made. */
 export function checkBound(grant: Grant<Amount | bigint>): void {
   encodeGrant(grant);
   const { rights, budget, payees } = grant;
   if (rights.includes("refund") && !rights.includes("pay") && !rights.includes("payout") && !budget && !payees) {
     throw new MalformedError(
-      "a key that may refund but not pay needs a budget or a list of payees, since the ledger does not check whom a refund pays",
+      "a key that may refund but not pay needs a budget or a list of payees, since it could otherwise give back every sale",
     );
   }
 }

@@ -126,6 +126,33 @@ export interface RefundPage extends PaymentPage {
   refunded: Amount;
 }
 
+/** What one payee has given back of one payment. The digest covers each refund's amount and reference. */
+export interface Tally {
+  refunded: Amount;
+  digest: Hex;
+}
+
+/** Shows a payment's tally under a root, or that it has none. Its place may then hold a neighbour. */
+export interface TallyPath {
+  tally: Tally;
+  siblings: Hex[];
+  neighbour?: { key: Hex; value: Hex };
+}
+
+/** Holds an account's tallies of the payments that expire `from` some second on, in 2 to the power of `bits` trees. */
+export interface RefundBook {
+  from: number;
+  bits: number;
+}
+
+/** What one payee's next refund of a payment must show the ledger. The index has every refund from before its `epoch`. */
+export interface TallyAnswer {
+  book: RefundBook;
+  path: TallyPath;
+  epoch: number;
+  as_of: IndexAsOf;
+}
+
 /** Chooses the payments of a list, and one page of them. */
 export interface Query {
   /** The least that a payment must have reached. The default is locked, which nothing can revoke. */

@@ -23,6 +23,7 @@ import type {
   Query,
   RefundPage,
   RequestStatus,
+  TallyAnswer,
   WebhookEndpoint,
   WebhookMessage,
   WebhookReplay,
@@ -163,6 +164,17 @@ export class Index {
   /** Returns a payment, the sum that its payee has given back, and one page of those refunds, the oldest first. */
   async refunds(id: Hex, query: Query = {}, options?: Options): Promise<RefundPage> {
     return this.#get(`payments/${toHex(bytes32(id))}/refunds`, checkMembers(query, QUERY), options);
+  }
+
+  /** Returns what a payee's next refund of a payment must show the ledger. */
+  async tally(
+    id: Hex,
+    payee: string,
+    query: Pick<Query, "level" | "not_before"> = {},
+    options?: Options,
+  ): Promise<TallyAnswer> {
+    const asked = { ...checkMembers(query, PLACE), payee: parseAddress(payee) };
+    return this.#get(`payments/${toHex(bytes32(id))}/tally`, asked, options);
   }
 
   /** Returns what has become of a hold, with its captures. Unlike a node, an index also knows those that are closed. */

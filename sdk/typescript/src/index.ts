@@ -55,6 +55,6 @@ export type { Submitted } from "./submission.js";
 export { safeToPayAfresh } from "./verdict.js";
 export { transferId } from "./transfer.js";
 export { type WebhookHeaders, verifyWebhook } from "./webhook.js";
-export { signCase, type CaseOrder, type Freezes } from "./freeze.js";
+export { signCase, type CaseOrder, type Freezes, type Seizure } from "./freeze.js";
 export { P256Key } from "./p256.js";
 export { Passkey, type PasskeyOptions, type SavedPasskey } from "./passkey.js";

@@ -11,15 +11,19 @@ import { holdKind, saleKind } from "./sale.js";
 
 const purchase: Kind = { name: "purchase" };
 
-/** Rival refunds share an id, so that the ledger executes only one of them. */
-const refund: Kind = { name: "refund", identity: (terms) => ({ ...terms, amount: "0", reference: "" }) };
+/** Its details swap the root of a tree of its payer's tallies. */
+export const refundKind = { name: "refund", code: 32 } satisfies Kind;
+
+/** Before version 5, rival refunds share an id, so that the ledger executes only one of them. */
+const uncappedRefund: Kind = { name: "refund", identity: (terms) => ({ ...terms, amount: "0", reference: "" }) };
 
 /** A row of a payout. Its details are the payout's id, the row's rank and the run's plan. */
 export const payoutKind = { name: "payout", code: 16 } satisfies Kind;
 
 export const KINDS: Kind[] = [
   purchase,
-  refund,
+  refundKind,
+  uncappedRefund,
   saleKind,
   holdKind,
   captureKind,
@@ -31,7 +35,7 @@ export const KINDS: Kind[] = [
 
 /** Refuses a kind that this library does not know, which may not be a payment at all. */
 export function kindOfTerms({ details, refunds }: Pick<Terms, "details" | "refunds">): Kind {
-  if (details === undefined) return refunds === undefined ? purchase : refund;
+  if (details === undefined) return refunds === undefined ? purchase : uncappedRefund;
   const [code = 0] = fromHex(details.raw);
   const kind = KINDS.find((kind) => kind.code === code && kind.name === details.kind);
   if (!kind) throw new MalformedError(`this library knows no payment of the kind ${JSON.stringify(details.kind)}`);

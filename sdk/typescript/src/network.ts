@@ -172,13 +172,16 @@ export function closedHash({ from, through, seconds, lasting }: Closed): Hex {
   return toHex(hash(Tag.closed, u32(from), u32(through), bytes32(seconds), bytes32(lasting)));
 }
 
-export function headerHash(h: Header): Hex {
+export const headerHash = (h: Header): Hex => toHex(hash(Tag.header, encodeHeader(h)));
+
+/** Encodes all but the signature. */
+export function encodeHeader(h: Header): Uint8Array {
   const place = join(u64(h.seq), u64(h.block), u8(h.part), flag(h.closes), u64(h.slot), u64(h.term), u64(h.index));
   const links = join(u8(h.next), bytes32(h.parent), bytes32(h.ancestors), bytes32(h.contents));
   const roots = join(u32(h.count), bytes32(h.receipts), u64(h.state_block), bytes32(h.state_root));
-  if (h.version === undefined && h.extension === undefined) return toHex(hash(Tag.header, place, links, roots));
+  if (h.version === undefined && h.extension === undefined) return join(place, links, roots);
   const extension = h.extension === undefined ? new Uint8Array(32) : bytes32(h.extension);
-  return toHex(hash(Tag.header, u8(h.version!), place, links, roots, extension));
+  return join(u8(h.version!), place, links, roots, extension);
 }
 
 export function proposalDigest(network: Network, header: Header): Uint8Array {

@@ -138,6 +138,11 @@ export class Parent {
   async keeps({ seq, hash }: { seq: number; hash: Hex }, options: Options = {}): Promise<boolean> {
     checkMembers(options, OPTIONS);
     if (seq >= this.base.seq) return hash === this.base.hash;
+    return (await this.pathOf(seq, options)).hash === hash;
+  }
+
+  /** Returns the kept partial block with a seq before the base's, and its verified path to that. */
+  pathOf(seq: number, options: Options): Promise<{ hash: Hex; path: Hex[] }> {
     const question = { after: MAX_EPOCH, protocol: LATEST_PROTOCOL, kept: seq, kept_in: this.base.seq };
     return this.#eachNode(options, async (link, tour) => {
       const { kept } = await tour.followUp<{ kept?: { hash: Hex; path: Hex[] } }>(
@@ -149,7 +154,7 @@ export class Parent {
       if (!kept || climb(bytes32(kept.hash), seq, this.base.seq, kept.path ?? []) !== this.base.ancestors) {
         throw new ProofError(`it has no path from partial block ${seq} to the base`);
       }
-      return kept.hash === hash;
+      return { hash: kept.hash, path: kept.path ?? [] };
     });
   }
 

@@ -113,25 +113,40 @@ export function checkSaved(purchase: Purchase): void {
 const saltBytes = (salt: Hex) => bytes8(`${salt}`.endsWith(DETAILS_MARK) ? salt.slice(0, -DETAILS_MARK.length) : salt);
 
 /** Encodes every field but the payer, and so checks each. */
-export function encodeTerms({
-  payee,
-  amount,
-  expiry,
-  salt,
+export function encodeTerms(terms: Omit<Terms, "payer">): Uint8Array {
+  const { payee, amount, expiry, salt, refunds, details } = terms;
+  const fixed = join(bytes20(payee), millionths(amount), u32(expiry), (details ? saltBytes : bytes8)(salt));
+  if (refunds !== undefined && !isReserved(salt)) {
+    throw new MalformedError("a refund's salt must begin with four zero bytes");
+  }
+  return join(fixed, encodeEnding(terms));
+}
+
+/** Encodes the terms that follow the salt. */
+export function encodeEnding({
   reference,
   refunds,
   details,
-}: Omit<Terms, "payer">): Uint8Array {
-  const fixed = join(
-    bytes20(payee),
-    millionths(amount),
-    u32(expiry),
-    (details ? saltBytes : bytes8)(salt),
-    encodeDetails(details),
-  );
-  if (refunds === undefined) return join(fixed, encodeReference(reference, 0));
-  if (!isReserved(salt)) throw new MalformedError("a refund's salt must begin with four zero bytes");
-  return join(fixed, encodeReference(reference, REFUND_FLAG), bytes32(refunds));
+}: Pick<Terms, "reference" | "refunds" | "details">): Uint8Array {
+  if (refunds === undefined) return join(encodeDetails(details), encodeReference(reference, 0));
+  return join(encodeDetails(details), encodeReference(reference, REFUND_FLAG), bytes32(refunds));
+}
+
+/** By a refund's details, which its copies share. */
+const evidenceOf = new WeakMap<object, Uint8Array>();
+
+/** Returns a refund, each of whose payments will end with its evidence. */
+export function attachEvidence(refund: Purchase, evidence: Uint8Array): Purchase {
+  evidenceOf.set(refund.details!, evidence);
+  return refund;
+}
+
+export const hasEvidence = ({ details }: Purchase): boolean => details !== undefined && evidenceOf.has(details);
+
+function encodeEvidence({ refunds, details }: Purchase): Uint8Array {
+  if (!refunds || !details) return new Uint8Array();
+  const evidence = evidenceOf.get(details) ?? new Uint8Array();
+  return join(varint(evidence.length), evidence);
 }
 
 /** Returns what a signature and a receipt's leaf cover besides the id: nothing if the id covers all the terms. */
@@ -191,6 +206,7 @@ function unsigned(purchase: Purchase, signer: Signer, lane: number, nonce: bigin
         keys,
         send,
         signature,
+        encodeEvidence(purchase),
       ),
     );
   return { digest, finish };

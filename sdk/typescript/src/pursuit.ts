@@ -29,7 +29,7 @@ import { LEVELS, rank } from "./level.js";
 import { type Network, verifyAnchor } from "./network.js";
 import type { Link } from "./nodes.js";
 import { verifyReceipt } from "./proof.js";
-import { SLOT_MS, lastSlot, signPaymentAsync } from "./purchase.js";
+import { hasEvidence, SLOT_MS, lastSlot, signPaymentAsync } from "./purchase.js";
 import { askSeal, belowSeals, checkSeals, sealFailure, sealReceipt } from "./seal.js";
 import type { Signer } from "./signer.js";
 import { Tour } from "./tour.js";
@@ -163,7 +163,7 @@ export class Pursuit {
       const step = await this.#confirmedStep(level).catch((failure) => this.#setBack(failure));
       if (step?.level === "revoked") return step;
       if (!step) continue;
-      const looseId = step.refunds !== undefined && !this.wallet;
+      const looseId = step.refunds !== undefined && !step.details && !this.wallet;
       const verdict = decide({ wanted: level, receipt: step, rival: this.#lostTo(step), looseId });
       if (verdict.answer === "paid") return step;
       if (verdict.why === "rival") throw new SupersededError(step);
@@ -172,9 +172,10 @@ export class Pursuit {
     }
   }
 
-  /** Whether the receipt is that of a rival refund, which took the id of the one being paid. */
-  #lostTo({ amount, reference }: ProvenReceipt): boolean {
+  /** Whether the receipt is that of a refund which another has overtaken, or before version 5 that of a rival with its id. */
+  #lostTo({ amount, reference, reason }: ProvenReceipt): boolean {
     const ours = this.wallet?.purchase;
+    if (ours && hasEvidence(ours)) return reason === "refund_overtaken";
     return ours !== undefined && (ours.amount !== amount || ours.reference !== reference);
   }
 

@@ -19,6 +19,8 @@ export const REASONS: Readonly<Record<Reason, string>> = {
   overtaken: "another attempt at the same payment was declined first, which rules this one out",
   withdrawn: "the payer has called the payment off",
   request_cancelled: "the shop has cancelled the request",
+  refund_overtaken:
+    "the refund's evidence is out of date, usually because another refund by the same account came first: make it again",
   payout_changed: "another run, with other rows, has paid under the payout's id meanwhile",
   not_allowed:
     "the change cannot follow the present validators, operators or open cases, or the issuer's key is revoked, limited or stopped",
@@ -46,6 +48,7 @@ export const REASON_NUMBERS: Readonly<Record<Reason, number>> = {
   overtaken: 16,
   withdrawn: 17,
   request_cancelled: 18,
+  refund_overtaken: 20,
 };
 
 /** The number of a reason, if there can be one of that name. Those of later versions end in their number. */

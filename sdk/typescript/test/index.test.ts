@@ -105,7 +105,7 @@ test("history, references, refunds and totals, for a shop whose key cannot be ex
   assert.equal(parties[0]?.flows[0]?.out.amount, "4");
 });
 
-test("strangers cannot change whether a request is paid, and a false refund can be given back", patient, async () => {
+test("strangers cannot change whether a request is paid, and a false refund is refused", patient, async () => {
   const [shop, customer, stranger] = [sdk.Key.generate(), devnet.key(0), devnet.key(1)];
   await sell(shop.address, 5_000_000n, "so that the balance is no limit");
   const sale = { payee: shop.address, amount: 1_250_000n, reference: "order 17" };
@@ -123,9 +123,13 @@ test("strangers cannot change whether a request is paid, and a false refund can 
   await assert.rejects(client.relay(signed), /use refund/);
   const params = { payment: sdk.signPayment(byHand, stranger, 0) };
   const body = JSON.stringify({ jsonrpc: "2.0", id: 1, method: "kestrel_send", params });
-  await fetch(devnet.validators[0]!, { method: "POST", headers: { "content-type": "application/json" }, body });
-  const claim = await client.wait(sdk.purchaseId(byHand));
-  const refund = await client.refund(shop, index, { payment: claim.id, all: true });
+  const sent = await fetch(devnet.validators[0]!, {
+    method: "POST",
+    headers: { "content-type": "application/json" },
+    body,
+  });
+  assert.match(await sent.text(), /must bring the evidence/);
+  const refund = await client.refund(shop, index, { payment: (await client.pay(stranger, dust())).id, all: true });
   await indexed(refund);
   while ((await index.status()).as_of.final_time! < unpaid.expiry * 1000) await sleep(20);
 
@@ -190,9 +194,34 @@ test("this SDK and the Go program, refunding at once, stay within the payment", 
   assert.equal((await client.balance(shop.address, { level: "provisional" })).balance, "1001");
 });
 
+test("a key that may only refund proves each sale, and several refunds at once are each made", patient, async () => {
+  const [shop, key] = [sdk.Key.generate(), sdk.Key.generate()];
+  const sales = await Promise.all(Array.from({ length: 8 }, (_, i) => sell(shop.address, 10n, `order ${i}`)));
+  sales.push(await client.wait(sdk.transferId(await devnet.transfer(0, shop.address, 10n))));
+  await client.keys.authorize(shop, key.address, { rights: ["refund"], budget: 1000n });
+  const till = sdk.onBehalfOf(shop.address, key);
+  const refund = (payment: sdk.Hex, reference: string) =>
+    client.refund(till, index, { payment, amount: 5n, reference });
+  await Promise.all(sales.flatMap(({ id }) => [refund(id, "a"), refund(id, "b")]));
+  await assert.rejects(refund(sales[0]!.id, "c"), { reason: "exceeds_payment" });
+  assert.equal((await client.balance(shop.address)).balance, "0");
+});
+
+test("an index that hides a refund cannot cause a second", patient, async (t) => {
+  const shop = sdk.Key.generate();
+  const { id: payment, seq } = await sell(shop.address, 10n, "order 1");
+  const before = await caughtUp(() => index.tally(payment, shop.address, { not_before: seq }));
+  const refund = () => client.refund(shop, index, { payment, amount: 4n, reference: "cake" });
+  await refund();
+  t.mock.method(sdk.Index.prototype, "tally", async () => before);
+  t.mock.method(sdk.Index.prototype, "refunds", async () => ({ payments: [], as_of: before.as_of }));
+  await assert.rejects(refund(), { name: "IndexError", reason: "not_held" });
+  assert.equal((await client.balance(shop.address)).balance, "6");
+});
+
 test("a payment from an Ethereum wallet can be refunded", patient, async () => {
   const shop = sdk.Key.generate();
-  const hash = await devnet.transfer(0, shop.address, 7n);
+  const hash = await devnet.transfer(1, shop.address, 7n);
   const sale = await client.wait(sdk.transferId(hash));
   const refund = await client.refund(shop, index, { payment: hash, all: true });
   assert.deepEqual([refund.payee, refund.amount], [sale.payer, "7"]);

@@ -82,6 +82,12 @@ test("a client refuses an option that it does not know, in every call", { timeou
     governance: [none],
     signMoney: [payer, new Bag(order), none],
     freezes: [payer.address, none],
+    namePayment: [
+      index,
+      new Bag({ kind: "seize", account: payer.address, reference: "1", to: sale.payee, amount: "1" }),
+      id,
+      none,
+    ],
     signCase: [[payer], new Bag({ kind: "freeze", account: payer.address, reference: "1" }), none],
     submit: [{}, none],
   });
@@ -101,6 +107,7 @@ test("so does the client of an index", async () => {
     allHistory: [payer.address, none, none],
     hold: [id, none, none],
     refunds: [id, none, none],
+    tally: [id, payer.address, none, none],
     dailyTotals: [payer.address, none, none],
     statement: [payer.address, none, none],
     entries: [payer.address, none, none],

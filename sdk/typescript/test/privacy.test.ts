@@ -45,6 +45,10 @@ test("a stranger pays, a key reads its own account, and nobody reads another's",
   const request = client.newRequest({ payee: shop.address, amount: 5_000_000n });
   const sale = await client.payRequest(customer, request, locked);
   assert.equal((await client.waitForRequest(request, locked)).id, sale.id);
+  const desk = Key.generate();
+  await client.keys.authorize(shop, desk.address, { rights: ["refund"], budget: 1n }, locked);
+  const part = { payment: sale.id, amount: 1n, reference: "by a key that may only refund" };
+  await client.refund(onBehalfOf(shop.address, desk), new Index({ url: index }), part, locked);
   await client.refund(shop, new Index({ url: index }), { payment: sale.id, all: true }, locked);
   const payout = { id: "wages", rows: [{ payee: customer.address, amount: 1_000_000n }] };
   for (const state of ["paid", "already_paid"]) assert.equal((await client.payOut(shop, payout))[0]!.state, state);

@@ -1,4 +1,5 @@
 // The refunder against a make-believe ledger and index, whose time and lag a test decides.
+// The ledger is from before version 5. index.test.ts has the later refunds, on a real one.
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
@@ -70,6 +71,8 @@ class Shop {
       network,
       time: async () => this.now,
       pay: this.#pay,
+      learnEpoch: async () => {},
+      provePaid: () => assert.fail("no refund needs a proof"),
       confirm: ({ id }: sdk.IndexedPayment) => this.confirm(id),
     };
     return new Refunder(client, this.key, this.#index as any, { payment: this.sale, ...what } as sdk.Refund, {}).run();

@@ -152,5 +152,8 @@ test("a shop adopts a successor, hears of what is lost, and refunds what is kept
     (await next.refund(shop, index, { payment: kept.id, amount: 30n, reference: "cold" }, { signal })).id,
     refund.id,
   );
-  assert.equal((await next.refund(shop, index, { payment: kept.id, all: true }, { signal })).amount, "70");
+  const key = sdk.Key.generate();
+  await next.keys.authorize(shop, key.address, { rights: ["refund"], budget: 100n }, { signal });
+  const till = sdk.onBehalfOf(shop.address, key);
+  assert.equal((await next.refund(till, index, { payment: kept.id, all: true }, { signal })).amount, "70");
 });

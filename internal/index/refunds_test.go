@@ -1,0 +1,375 @@
+package index_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/client"
+	"kestrel/internal/index"
+	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/lab/memnet"
+)
+
+// A counter is a shop, account 1, on a chain that runs by the clock. Its customer is account 0.
+type counter struct {
+	*fixture
+	ctx     context.Context
+	kestrel *client.Client
+	service *service
+	index   *client.Index
+}
+
+func atCounter(t *testing.T, version chain.Protocol, test func(*counter)) {
+	memnet.Test(t, func(t *testing.T) {
+		f := newFixture(t, "sqlite", memnet.New())
+		f.inProtocol(version)
+		f.Run()
+		c := &counter{fixture: f}
+		c.open()
+		test(c)
+	})
+}
+
+// open starts an index and a client.
+func (c *counter) open(changes ...func(*index.Config)) {
+	ctx, cancel := context.WithTimeout(c.t.Context(), 5*time.Minute)
+	c.t.Cleanup(cancel)
+	c.ctx, c.service = ctx, c.start(changes...).awaitChain()
+	c.index = c.service.client(token)
+	c.connect()
+}
+
+func (c *counter) connect(parents ...string) {
+	c.kestrel = must(client.Connect(c.ctx, client.Config{URLs: c.URLs(), ChainID: c.Network.Network.ID, ParentURLs: parents, DialContext: c.DialContext}))
+	c.t.Cleanup(c.kestrel.Close)
+}
+
+func (c *counter) sell(amount chain.Amount, parts ...chain.Part) chain.ID {
+	order := client.Order{Payer: c.Address(0), Payee: c.Address(1), Amount: amount, Parts: parts}
+	return must(c.kestrel.Pay(c.ctx, c.AccountKeys[0], must(c.kestrel.Prepare(order)), chain.Locked)).ID
+}
+
+// till adds a key with some rights to the shop.
+func (c *counter) till(rights chain.Rights) client.Signer {
+	key := chain.NewKey([32]byte{'t', byte(rights)})
+	must(c.kestrel.AuthorizeKey(c.ctx, c.AccountKeys[1], key.Account(), chain.Grant{Rights: rights, Budget: 1000}, chain.Final))
+	return client.OnBehalfOf(c.Address(1), key)
+}
+
+// refund asks for all that is left if the amount is 0.
+func (c *counter) refund(key client.Signer, sale chain.ID, amount chain.Amount, reference string) (client.Receipt, error) {
+	return c.kestrel.Refund(c.ctx, key, c.index, client.Refund{Payment: sale, Amount: amount, All: amount == 0, Reference: reference}, chain.Locked)
+}
+
+// gives returns a check that a refund has given back so much.
+func (c *counter) gives(want chain.Amount) func(client.Receipt, error) chain.ID {
+	return func(receipt client.Receipt, err error) chain.ID {
+		c.t.Helper()
+		if err != nil || receipt.Amount != want {
+			c.t.Fatalf("it gives back %d, not %d: %v", receipt.Amount, want, err)
+		}
+		return receipt.ID
+	}
+}
+
+// fails returns a check that a refund has ended with an error that says something.
+func (c *counter) fails(saying string) func(client.Receipt, error) {
+	return func(_ client.Receipt, err error) {
+		c.t.Helper()
+		if err == nil || !strings.Contains(err.Error(), saying) {
+			c.t.Fatalf("it ends with %v, which does not say %q", err, saying)
+		}
+	}
+}
+
+// expectSpent checks by the customer's balance how much the shop has kept.
+func (c *counter) expectSpent(want chain.Amount) {
+	c.t.Helper()
+	if spent := chaintest.Funds - must(c.kestrel.Balance(c.ctx, c.Address(0), chain.Provisional)).Balance; spent != want {
+		c.t.Fatalf("the customer has spent %d, not %d", int64(spent), want)
+	}
+}
+
+const exceeds = "more than is left"
+
+func TestEachKeyThatMayRefundStaysWithinThePayment(t *testing.T) {
+	atCounter(t, chain.LatestProtocol, func(c *counter) {
+		for _, key := range []client.Signer{c.AccountKeys[1], c.till(chain.MayRefund), c.till(chain.MayRefund | chain.MayPay)} {
+			sale := c.sell(10)
+			first := c.gives(3)(c.refund(key, sale, 3, "cake"))
+			if c.gives(3)(c.refund(key, sale, 3, "cake")) != first {
+				t.Error("a repeat is another refund")
+			}
+			c.fails("another amount")(c.refund(key, sale, 4, "cake"))
+			c.fails(exceeds)(c.refund(key, sale, 8, "soup"))
+			c.fails("cannot be refunded")(c.refund(c.AccountKeys[0], first, 0, ""))
+			c.gives(7)(c.refund(key, sale, 0, ""))
+			c.fails(exceeds)(c.refund(key, sale, 0, "once more"))
+			c.expectSpent(0)
+		}
+		c.fails("no right")(c.refund(c.till(chain.MayPay), c.sell(10), 0, ""))
+	})
+}
+
+func TestEachPayeeRefundsItsOwnPartOfASplitOrACapture(t *testing.T) {
+	atCounter(t, chain.LatestProtocol, func(c *counter) {
+		till, fee := c.till(chain.MayRefund), chain.Part{Payee: c.Address(2), Amount: 10}
+		order := client.Order{Payer: c.Address(0), Payee: c.Address(1), Amount: 100, Parts: []chain.Part{fee}, HoldFor: time.Hour}
+		hold := must(c.kestrel.Pay(c.ctx, c.AccountKeys[0], must(c.kestrel.Prepare(order)), chain.Final)).ID
+		c.fails("cannot be refunded")(c.refund(till, hold, 0, ""))
+		captured := must(c.kestrel.Capture(c.ctx, c.AccountKeys[1], c.index, client.Capture{Hold: hold, All: true}, chain.Final))
+		for _, sale := range []chain.ID{c.sell(100, fee), captured.ID} {
+			c.gives(90)(c.refund(till, sale, 0, ""))
+			c.gives(10)(c.refund(c.AccountKeys[2], sale, 0, ""))
+			c.fails("cannot be refunded")(c.refund(c.AccountKeys[3], sale, 0, ""))
+		}
+		c.expectSpent(0)
+	})
+}
+
+// Two tills ask for each refund, and three refunds race for each payment, which has room for two.
+func TestABusyShopsRefundsAreEachMadeOnceAndSpreadOverMoreTrees(t *testing.T) {
+	atCounter(t, chain.LatestProtocol, func(c *counter) {
+		const sales = 40
+		var tills sync.WaitGroup
+		var made sync.Map
+		for range sales {
+			sale := c.sell(10)
+			for i := range 6 {
+				tills.Go(func() {
+					receipt, err := c.refund(c.AccountKeys[1], sale, 4, fmt.Sprint("item ", i/2))
+					if other, twice := made.LoadOrStore(fmt.Sprint(sale, i/2), receipt.ID); twice && other != receipt.ID || err != nil && !errors.Is(err, client.ErrExceedsPayment) {
+						t.Errorf("two tills get %v and %v: %v", other, receipt.ID, err)
+					}
+				})
+			}
+		}
+		tills.Wait()
+		c.expectSpent(2 * sales)
+		if book := must(c.index.Tally(c.ctx, c.awaitIndexed(c.sell(1)), c.Address(1), 0)).Book; book.Bits <= chain.FirstRefundBook.Bits {
+			t.Errorf("its book is still %+v", book)
+		}
+	})
+}
+
+func (c *counter) awaitIndexed(id chain.ID) chain.ID {
+	eventually(c.t, "the index has the payment", func() bool { _, err := c.index.Payment(c.ctx, id, chain.Locked); return err == nil })
+	return id
+}
+
+func TestARefundKeyRefundsASaleOf90DaysAgoAtAnIndexThatHasDroppedEarlierRefunds(t *testing.T) {
+	onBothDatabases(t, func(t *testing.T, f *fixture) {
+		f.inLatestProtocol()
+		f.Slot = chain.SlotAt(time.Now().AddDate(0, 0, -300))
+		for range 40 {
+			old := f.Purchase(0, 1, 1)
+			f.node.Finalize(old, f.Refund(f.Purchase(1, 0, 1), old))
+		}
+		f.Slot = chain.SlotAt(time.Now().AddDate(0, 0, -90))
+		sale := f.Purchase(0, 1, 5)
+		f.node.Finalize(sale)
+		f.RunFrom(f.node)
+		c := &counter{fixture: f}
+		c.open(func(config *index.Config) { config.KeepMonths = 4 })
+		eventually(t, "the old refunds are dropped", func() bool {
+			var left int
+			return f.sql().QueryRow("SELECT COUNT(*) FROM payments").Scan(&left) == nil && left == 1
+		})
+		c.gives(5)(c.refund(c.till(chain.MayRefund), f.ID(sale), 0, ""))
+	})
+}
+
+func TestARevokedRefundLeavesItsTree(t *testing.T) {
+	onBothDatabases(t, func(t *testing.T, f *fixture) {
+		f.inLatestProtocol()
+		sale := f.Purchase(0, 1, 5)
+		kept := f.node.Finalize(sale, f.Refund(f.Purchase(1, 0, 1), sale))
+		f.node.Propose(f.Refund(f.Purchase(1, 0, 2), sale))
+		s := f.start().catchUp()
+		for _, want := range []chain.Amount{3, 1} {
+			var answer api.TallyAnswer
+			eventually(t, "the index is current", func() bool {
+				answer = must(s.client(token).Tally(t.Context(), f.ID(sale), sale.Payee, 0))
+				return !answer.AsOf.Stale
+			})
+			if answer.Path.Tally.Refunded != want {
+				t.Errorf("the tally is %d, not %d", answer.Path.Tally.Refunded, want)
+			}
+			f.node.Fork(kept.Header.Seq)
+			f.node.Propose()
+			s.catchUp()
+		}
+	})
+}
+
+func TestAnIndexThatHasSkippedThePastCountsItsRefundsAndRefundsLaterSales(t *testing.T) {
+	atCounter(t, chain.LatestProtocol, func(c *counter) {
+		skipped, whole := c.sell(10), c.index
+		for range 40 { // These fill nearly all trees.
+			c.gives(1)(c.refund(c.AccountKeys[1], c.sell(1), 0, ""))
+		}
+		c.source, c.conflictFile = c.source+"2", c.conflictFile+"2"
+		c.open(func(config *index.Config) { config.SkipPast = true })
+		late := c.index
+		c.fails("where this index begins")(c.refund(c.AccountKeys[1], skipped, 1, "cake"))
+		c.index = whole
+		refund := c.gives(1)(c.refund(c.AccountKeys[1], skipped, 1, "cake"))
+		if c.index = late; !must(late.Payment(c.ctx, c.awaitIndexed(refund), chain.Locked)).Payment.IsRefund {
+			t.Error("the refund of a skipped payment counts as a payment")
+		}
+		for i := range 6 { // Either index goes on where the other has left off.
+			c.index = []*client.Index{late, whole}[i%2]
+			c.gives(1)(c.refund(c.AccountKeys[1], c.sell(1), 0, ""))
+		}
+	})
+}
+
+// A forger alters an index's answers.
+type forger struct {
+	http.RoundTripper
+	alter func(path string, answer []byte) []byte
+}
+
+func (f forger) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := f.RoundTripper.RoundTrip(request)
+	if err == nil && response.StatusCode == http.StatusOK {
+		defer response.Body.Close()
+		response.Body, response.ContentLength = io.NopCloser(bytes.NewReader(f.alter(request.URL.Path, must(io.ReadAll(response.Body))))), -1
+	}
+	return response, err
+}
+
+func TestAnIndexThatHidesARefundCannotCauseASecond(t *testing.T) {
+	for _, hidden := range [][]string{{"/refunds"}, {"/tally"}, {"/refunds", "/tally"}} {
+		t.Run(fmt.Sprint(hidden), func(t *testing.T) { hideARefund(t, hidden) })
+	}
+}
+
+func hideARefund(t *testing.T, hidden []string) {
+	atCounter(t, chain.LatestProtocol, func(c *counter) {
+		sale := c.sell(10)
+		c.gives(4)(c.refund(c.AccountKeys[1], sale, 4, "cake"))
+		c.index.HTTP = &http.Client{Transport: forger{c.http.Transport, func(path string, answer []byte) []byte {
+			for _, route := range hidden {
+				if strings.HasSuffix(path, route) {
+					return must(json.Marshal(api.TallyAnswer{Book: chain.FirstRefundBook}))
+				}
+			}
+			return answer
+		}}}
+		c.fails("not those that the ledger has counted")(c.refund(c.AccountKeys[1], sale, 4, "cake"))
+		c.expectSpent(6)
+	})
+}
+
+func TestRefundsFromBeforeTheSwitchToVersion5StillCount(t *testing.T) {
+	atCounter(t, 4, func(c *counter) {
+		till, sale := c.till(chain.MayRefund), c.sell(10)
+		first := c.gives(3)(c.refund(till, sale, 3, "cake"))
+		c.BetweenSteps(func() {
+			act := c.Proposer.ValidatorsAct()
+			act.Change.(*chain.SetValidators).Protocol, act.Approvals = 5, nil
+			c.Proposer.FinalizeActs(c.Act(act.Version, act.Change))
+			c.Proposer.EnterEpoch()
+		})
+		time.Sleep(time.Second)
+		if c.gives(3)(c.refund(till, sale, 3, "cake")) != first {
+			t.Error("a repeat is another refund")
+		}
+		c.fails(exceeds)(c.refund(till, sale, 8, "soup"))
+		c.gives(7)(c.refund(till, sale, 0, ""))
+		c.fails(exceeds)(c.refund(till, sale, 1, "tea"))
+		c.expectSpent(0)
+	})
+}
+
+func TestARefundKeyRefundsWhatASuccessorHasKept(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := newFixture(t, "sqlite", memnet.New())
+		f.inLatestProtocol()
+		early, last := f.Purchase(0, 1, 100), f.Purchase(0, 1, 50)
+		sales := map[chain.ID]chain.Amount{f.ID(early): 70, f.ID(last): 50}
+		f.node.Finalize(early, f.Refund(f.Purchase(1, 0, 30), early))
+		f.node.Finalize(last)
+		chosen := f.otherSide()
+		f.node.Finalize(f.Refund(f.Purchase(1, 0, 20), early)) // This one is lost.
+		_ = f.start().catchUp().stop()
+		adopting := f.succeed(chosen)
+		time.Sleep(time.Hour)
+		f.Run()
+		c := &counter{fixture: f}
+		c.open(adopting)
+		c.connect(chosen.URL)
+		till := c.till(chain.MayRefund)
+		for sale, left := range sales {
+			c.gives(left)(c.refund(till, sale, 0, ""))
+		}
+		c.expectSpent(0)
+	})
+}
+
+func TestAPaymentThatASeizureHasReturnedIsNotRefundedAgain(t *testing.T) {
+	atCounter(t, chain.LatestProtocol, func(c *counter) {
+		officers := []chain.PrivateKey{chain.NewKey([32]byte{'o', 1}), chain.NewKey([32]byte{'o', 2})}
+		enact := func(version uint64, change chain.Change, keys ...chain.PrivateKey) {
+			c.BetweenSteps(func() { c.Proposer.FinalizeActs(c.Act(version, change, keys...)) })
+		}
+		sale, open := c.sell(80), chain.Case{Account: c.Address(1), Reference: "refund"}
+		c.gives(10)(c.refund(c.AccountKeys[1], sale, 10, "cake"))
+		enact(0, &chain.SetCompliance{Keys: []chain.PublicKey{officers[0].Public(), officers[1].Public()}})
+		enact(0, &chain.Freeze{Case: open}, officers[0])
+		c.fails(exceeds)(client.Receipt{}, c.kestrel.NamePayment(c.ctx, c.index, &chain.Seize{Case: open, To: c.Address(0), Amount: 71}, sale))
+		c.fails("only the payment's payer")(client.Receipt{}, c.kestrel.NamePayment(c.ctx, c.index, &chain.Seize{Case: open, To: c.Address(2), Amount: 1}, sale))
+		seize := &chain.Seize{Case: open, To: c.Address(0), Amount: 50}
+		must(0, c.kestrel.NamePayment(c.ctx, c.index, seize, sale))
+		enact(1, seize, officers...)
+		enact(2, &chain.Unfreeze{Case: open}, officers[0])
+		c.gives(20)(c.refund(c.AccountKeys[1], sale, 0, ""))
+		c.expectSpent(0)
+		if refunded := get[api.RefundPage](c.service, "/v1/payments/%v/refunds?level=provisional", sale).Refunded; refunded.Int64() < 60 {
+			t.Errorf("the index counts %v", &refunded.Int)
+		}
+	})
+}
+
+// A thief has the shop's keys, and sends whatever it likes straight to a node.
+func TestNoRawSendRefundsAStrangerOrMoreThanWasPaid(t *testing.T) {
+	atCounter(t, chain.LatestProtocol, func(c *counter) {
+		till, sale := c.till(chain.MayRefund), c.sell(10)
+		original := must(c.index.Payment(c.ctx, c.awaitIndexed(sale), chain.Locked)).Payment.Receipt.Receipt
+		blank := &chain.RefundEvidence{Chain: c.Network.Network.ID, Original: original}
+		send := func(key client.Signer, forge func(*chain.Purchase)) (client.Receipt, error) {
+			plain := must(c.kestrel.Prepare(client.Order{Payer: c.Address(1), Payee: c.Address(0), Amount: 10}))
+			terms := must(blank.Refund(plain.Purchase, chain.FirstRefundBook))
+			forge(&terms)
+			payment := terms.Unsigned(plain.ChainID, 0, 0)
+			payment.Attach(blank)
+			must(0, key.SignPayment(&payment))
+			if err := c.kestrel.CallNode(c.ctx, 0, time.Second, api.MethodSend, api.SendParams{Payment: payment.Append(nil)}, new(api.Payment)); err != nil {
+				return client.Receipt{}, err
+			}
+			return c.kestrel.Await(c.ctx, payment.ID, chain.Final)
+		}
+		asItIs := func(*chain.Purchase) {}
+		for _, key := range []client.Signer{till, c.AccountKeys[1]} {
+			c.fails("only the payment's payer")(send(key, func(p *chain.Purchase) { p.Payee = c.Address(2) }))
+			c.fails("is left to refund")(send(key, func(p *chain.Purchase) { p.Amount++ }))
+		}
+		c.fails("key_lacks_right")(send(till, asItIs))
+		c.gives(10)(send(c.AccountKeys[1], asItIs))
+		c.fails("out of date")(send(c.AccountKeys[1], asItIs))
+		c.expectSpent(0)
+	})
+}
