@@ -29,7 +29,7 @@ func TestALaterVersionsReasonIsKnownByItsNumber(t *testing.T) {
 }
 
 func TestAResultHasOneEncoding(t *testing.T) {
-	for _, data := range [][]byte{{0}, {5}, {10}, {10, 15}, {9, 16}, {26, 16}} {
+	for _, data := range [][]byte{{0}, {5}, {10}, {10, 15}, {8, 16}, {13, 16}, {26, 16}} {
 		d := NewDecoder(data)
 		if new(Receipt).ReadResult(d); d.Finish() == nil {
 			t.Errorf("% x was read", data)

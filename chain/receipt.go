@@ -92,13 +92,12 @@ func (r *Receipt) AppendResult(b []byte) []byte {
 
 // ReadResult reads what AppendResult wrote. The reason may be one that only a later version knows.
 func (r *Receipt) ReadResult(d *Decoder) {
-	if result := d.Uint8(); result == reasonFollows|byte(Declined) {
-		r.Outcome, r.Reason = Declined, Reason(d.Uint8())
+	result := d.Uint8()
+	if r.Outcome, r.Reason = Outcome(result&15), Reason(result>>4); result&0xf8 == reasonFollows {
+		r.Outcome, r.Reason = r.Outcome-reasonFollows, Reason(d.Uint8())
 		d.Require(r.Reason > 15, "a reason is not in its shortest form")
-	} else {
-		r.Outcome, r.Reason = Outcome(result&15), Reason(result>>4)
-		d.Require(r.Outcome >= Paid && r.Outcome <= Void, "no such outcome")
 	}
+	d.Require(r.Outcome >= Paid && r.Outcome <= Void, "no such outcome")
 }
 
 // Leaf returns the receipt's leaf in the receipts tree. The id stands for the purchase, or for most of a refund.

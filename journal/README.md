@@ -62,6 +62,7 @@ Bugs have [a journal of their own](bugs/README.md).
 | [successors](successors.md) | Why a loss ends the chain id, and the holes that attacking that design found. |
 | [forks](forks.md) | Every header commits to all its ancestors, so that no snapshot can hide a fork; a node that finds one halts. |
 | **State** | |
+| [room-in-version-5](room-in-version-5.md) | Reasons, indexes and versions grow into bits that were always zero, and the chain names its oldest client. |
 | [ledger-layers](ledger-layers.md) | Undo is dropping a layer, and heavy work lags behind finality. |
 | [ledger-side-by-side](ledger-side-by-side.md) | Look-ups, trials of payments and the state root run on all cores. Only the money moves in order. |
 | [records](records.md) | All lasting state lies in one log of records, with one proof and one bound on its growth. |

@@ -48,3 +48,5 @@ so an old index stores no receipt of version 3, and misses nothing once it is up
   `TestKnownIssueAnOldSDKFollowsAChainThatBeganInVersion3` shows that. The same holds, until it is restarted, for an old SDK that a node of 0.2.0 has already led into version 3.
 
 Nodes of 0.2.0 still serve old programs, and nothing repairs the rows that an old index has stored from them. Such an index needs a new database.
+
+[Version 5](room-in-version-5.md#old-programs) deleted the guesses at 0.1.0, and the tests that are named here.

@@ -8,4 +8,4 @@
 
 **Not fixed.** Its request is byte for byte that of 0.2.0's SDK, which must get this answer: see [what cannot be recognized](../refusing-old-programs.md#what-cannot-be-recognized).
 
-**Test.** `TestKnownIssueAnIndexListsASplitToAnOldSDK`, an expected failure.
+**Test.** None: programs of 0.1.0 are [no longer supported](../room-in-version-5.md#old-programs).

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -190,4 +191,17 @@ func (n *network) restartChain(epoch chain.Epoch, removals ...chain.Edit) {
 		NewEpoch: chain.NewEpoch{Epoch: epoch, Protocol: chain.FirstProtocol, Succession: base.Appoint(), Edits: removals}, After: base.Position(), Term: base.Rank.Term,
 		Certified: base.Certified, Submitter: chaintest.Submitter.Public(),
 	}), chaintest.Submitter))))
+}
+
+func TestAChainInARetiredVersionTakesOnlyTheSwitch(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		n := newNetworkIn(t, t.TempDir(), 1, func(_ int, config *Config) { config.OldestProtocol = chain.OldestLiveProtocol })
+		n.Slot = chain.SlotAt(time.Now())
+		payment := n.Signed(n.Purchase(0, 1, 1))[0]
+		if err := n.members[0].Call(t.Context(), api.MethodSend, api.SendParams{Payment: payment.Append(nil)}, nil); err == nil || !strings.Contains(err.Error(), "must switch") {
+			t.Fatalf("a payment in version 1 gives %v", err)
+		}
+		n.moveTo(1, chain.LatestProtocol)
+		n.pay(0, 0)
+	})
 }
