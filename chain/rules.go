@@ -87,6 +87,8 @@ type Rules struct {
 	DatedPayouts bool
 	// SettableRecordLimit says that an act can set the limit on the ledger's records.
 	SettableRecordLimit bool
+	// KnowsAnchors says that a build with this version can read in a peer's status that it has an anchor. It is no rule of the chain.
+	KnowsAnchors bool
 }
 
 // rules holds every version's rules. Each is the one before it, with what it changes.
@@ -154,6 +156,7 @@ func version5(r *Rules) {
 	r.KeepsOnlyKeys = true
 	r.DatedPayouts = true
 	r.SettableRecordLimit = true
+	r.KnowsAnchors = true
 }
 
 // Rules returns the rules of a version. A later version than this code implements gets

@@ -1,5 +1,5 @@
 /*
- * Which disks may vote: markers, incarnations, cold starts and the freeze, restarts, and the end of a chain.
+ * Which disks may vote: anchors, markers, incarnations, cold starts and the freeze, restarts, and the end of a chain.
  * README.md says what is left out.
  *
  * It takes from epochs.pml that fences work. So in one step, any group of validators meets, elects its longest log, and locks
@@ -10,6 +10,7 @@
  *   SET0, SET1, SET2   the validators of each epoch, as bit masks, or 0 if there is no such epoch
  *   RESTART            the epoch that begins with a restart, or 0. The others begin with a change in a block.
  *   FAULTY, FAULTS     who may have faults, as a bit mask, and how many in all, or ANY. Only the first three seats have second hosts.
+ *   ANCHORS            who has an anchor, as a bit mask. With LOSE, each begins without, and may adopt one.
  *   KINDS              what may happen, as a sum of the kinds below
  * and any of these to put a mistake in:
  *   NO_ORDER           unproven disks go on by themselves if all answer
@@ -29,8 +30,17 @@
  *   SAME_ID            a successor keeps the chain's id, as the settlement of a fork did
  *   EARLY_EXPORT       a successor is exported from nodes that have not seen the end
  *   END_NOT_SAVED      a process that starts has forgotten the end
+ *   ANCHOR_IN_IMAGE    an anchor goes back with its disk
+ *   EAGER_ANCHOR       an adopted anchor is in force before its validator has rejoined
+ *   HOST_KEEPS_PROOF   a host's marker still matches its disk while the validator has an anchor
  * VERSION_2 adds that version's rule that an empty disk needs a majority of witnesses with data.
  */
+
+#include "table.h"
+
+#ifndef ANCHORS
+#define ANCHORS 0
+#endif
 
 #define CRASH  1   /* the process starts again, and finds its marker */
 #define REBOOT 2   /* it finds none */
@@ -40,6 +50,7 @@
 #define TWIN   32  /* the key runs on both hosts, which may fork the chain */
 #define RUIN   64  /* even a majority may lose their disks */
 #define END    128 /* the operators end the chain, and export a successor */
+#define LOSE   256 /* an anchor is lost for good */
 #define MAY(kind) (((KINDS) & (kind)) != 0)
 #define ANY    255
 
@@ -75,6 +86,7 @@ byte fact[FACTS];
 #define supersede(h)  fact[12 + (h)] /* the disks that know of a later incarnation than that of host h */
 #define beforeStart(v) fact[20 + (v)] /* the markers that expire before the process in seat v has run for a lifetime */
 byte recent;    /* Report.MayHaveMoved, for the MOVERS. Any other seat is taken to have waited, which only allows more. */
+byte anchored;  /* the seats whose anchors are in force */
 
 /* What no validator can know. */
 byte present;   /* the latest epoch whose base is locked. The operators know this much. */
@@ -85,7 +97,24 @@ bool closed;    /* a successor was exported from a majority that has ended on ev
 byte faults;
 
 byte group, seat; /* the choices of a step, and 0 between steps */
-hidden byte e, i, j, expired, kept;
+hidden byte e, i, j, expired, kept, finding, trust;
+
+#ifdef HOST_KEEPS_PROOF
+#define MARKING MOVERS
+#else
+#define MARKING (MOVERS & ~anchored)
+#endif
+
+#ifdef ANCHOR_IN_IMAGE
+#define OLD_DISK (HAS(anchored, seat) -> MATCHED : UNMATCHED)
+#else
+#define OLD_DISK UNMATCHED
+#endif
+
+/* signstate.Memory.Judge. An anchor always matches the disk that it ran with, and a host only while it has its marker. */
+#define KEEPER            (HAS(anchored, seat) -> USED_ANCHOR : OWN_HOST)
+#define SAME_DISK(marker) (HAS(hasData, seat) -> (HAS(anchored, seat) || (marker) -> (HAS(sure, seat) -> MATCHED : DOUBTED) : UNMATCHED) : BEHIND)
+#define KEPT_DISK         SAME_DISK(!HAS(MOVERS & ~marked, seat))
 
 #define AGING (marked & ~rejoined)
 
@@ -149,13 +178,15 @@ inline distrust(v) {
 	supersede(v) = 0
 }
 
-/* consensus.New, after a fault. */
+/* consensus.New, after a fault that has set the finding. */
 inline start() {
 	faults = faults + (FAULTS != ANY);
+	trust = VOTE(KEEPER, finding);
 	DROP(rejoined, BIT(seat));
+	hasData = hasData & ~BIT(seat) | (trust != LOST) << seat;
 	if
-	:: HAS(MOVERS & ~marked, seat) -> distrust(seat)
-	:: else
+	:: trust == PROVEN -> ADD(sure, BIT(seat))
+	:: else -> distrust(seat)
 	fi;
 #ifdef EAGER_MARKER
 	unlist(BIT(seat));
@@ -172,8 +203,8 @@ inline restore(epoch, withData) {
 	printf("validator %d gets a disk of epoch %d, with data: %d\n", seat, epoch, withData);
 	erase(seat);
 	ADD(inEpoch(epoch), BIT(seat));
-	ADD(hasData, withData << seat);
 	ADD(forgetful, BIT(seat));
+	finding = (withData -> OLD_DISK : BEHIND);
 	start()
 }
 
@@ -181,7 +212,9 @@ inline moveWithCopy() {
 	printf("validator %d moves, with a copy of its disk\n", seat);
 	DROP(rejoined, BIT(seat));
 	copy(seat, OTHER(seat));
-	distrust(seat);
+	DROP(marked, BIT(seat));
+	unlist(BIT(seat));
+	finding = SAME_DISK(false);
 	start()
 }
 
@@ -194,7 +227,16 @@ inline moveBack() {
 	:: else
 	fi;
 	ADD(forgetful, BIT(seat));
+	finding = (HAS(anchored, seat) -> OLD_DISK : KEPT_DISK);
 	start()
+}
+
+/* signstate.State.Advance. */
+inline adopt() {
+	printf("validator %d has its anchor in force\n", seat);
+	ADD(anchored, BIT(seat));
+	DROP(marked, BIT(seat) & ~MARKING);
+	unlist(BIT(seat))
 }
 
 /* noteIncarnation and takeSightings. A host that supersedes its seat's other one has the later incarnation. */
@@ -233,7 +275,7 @@ inline lock() {
 		ADD(hasData, group);
 		ADD(sure, group);
 		ADD(rejoined, group);
-		ADD(marked, group & MOVERS);
+		ADD(marked, group & MARKING);
 		unlist(group);
 		DROP(forgetful, group);
 		DROP(recent, group);
@@ -263,7 +305,7 @@ inline enter() {
 		if
 		:: HAS(inEpoch(i), seat) && i < RESTART && RESTART <= present -> distrust(seat)
 #ifndef PROOF_CARRIES
-		:: HAS(inEpoch(i) & ~rejoined, seat) && MEMBERS(i) != MEMBERS(present) -> distrust(seat)
+		:: HAS(inEpoch(i) & ~rejoined & ~anchored, seat) && MEMBERS(i) != MEMBERS(present) -> distrust(seat)
 #endif
 		:: else
 		fi;
@@ -360,6 +402,12 @@ inline export() {
 #define KEEPS_MAJORITY (SIZE(MEMBERS(RESTART) & ~forgetful) >= QUORUM(present))
 #endif
 
+#ifdef EAGER_ANCHOR
+#define ADOPTING sure
+#else
+#define ADOPTING rejoined
+#endif
+
 #ifdef EARLY_EXPORT
 #define MAY_EXPORT MAY(END)
 #else
@@ -367,7 +415,7 @@ inline export() {
 #endif
 
 /* Evidence.lacksMemory: the first two testimonies. Evidence.Check: the third. */
-#define REMEMBERS   ((SIZE(group & rejoined) > MINORITY(e) || SIZE(group & sure) >= SURE_ENOUGH) && ADMITS_EMPTY)
+#define REMEMBERS   ((SIZE(group & (rejoined | sure & anchored)) > MINORITY(e) || SIZE(group & sure) >= SURE_ENOUGH) && ADMITS_EMPTY)
 #define MAY_RESUME  (ALL_ANSWER && NAMED && !DISKS_LOST && !TOO_SOON)
 /* A group with a superseded incarnation, and one who knows that, gets no further until that disk is distrusted. */
 #define EXPOSED(v)  (HAS(group, v) && supersede(v) & group)
@@ -402,8 +450,10 @@ inline meet(locksChange) {
 
 inline actAlone() {
 	if
-	:: d_step { FAULT(CRASH) && HAS(rejoined, seat) -> printf("validator %d crashes\n", seat); start() }
-	:: d_step { FAULT(REBOOT) -> printf("validator %d reboots\n", seat); distrust(seat); start() }
+	:: d_step { FAULT(CRASH) && HAS(rejoined, seat) -> printf("validator %d crashes\n", seat); finding = KEPT_DISK; start() }
+	:: d_step { FAULT(REBOOT) -> printf("validator %d reboots\n", seat); DROP(marked, BIT(seat)); unlist(BIT(seat)); finding = SAME_DISK(false); start() }
+	:: d_step { FAULT(LOSE) && HAS(anchored, seat) -> printf("validator %d loses its anchor\n", seat); DROP(anchored, BIT(seat)); finding = SAME_DISK(HAS(marked, seat)); start() }
+	:: d_step { HAS(ANCHORS & ~anchored & ADOPTING, seat) -> adopt() }
 	:: d_step { FAULT(IMAGE) && MAY_FORGET && WAS_IN(0) -> restore(0, 1) }
 	:: d_step { FAULT(IMAGE) && MAY_FORGET && WAS_IN(1) -> restore(1, 1) }
 	:: d_step { FAULT(WIPE) && MAY_FORGET -> restore(0, 0) }
@@ -435,7 +485,8 @@ init {
 		sure = SET0;
 		rejoined = SET0;
 		level = SET0;
-		marked = MOVERS;
+		anchored = (MAY(LOSE) -> 0 : ANCHORS);
+		marked = MARKING;
 		begun = true
 	}
 	do

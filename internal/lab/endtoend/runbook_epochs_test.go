@@ -46,10 +46,8 @@ func changeValidators(t *testing.T, book *runbook, validators []*host, joiner, r
 // restartAfterTheft removes a validator from a chain that stands still, and adds it again with a new key.
 func restartAfterTheft(t *testing.T, book *runbook, validators []*host, reader *host) {
 	book.follow("Make new keys for the stolen ones", validators[3])
-	for _, h := range validators[:3] { // After a power cut that takes the anchors too, the chain waits for that seat.
-		h.run("systemctl stop kestrel@validator; rm -r /run/kestrel")
-		book.follow("Replace a lost anchor", h)
-	}
+	cutPower(validators[:3]...)
+	startWithoutData(book, validators[:3]...) // The chain then waits for that seat.
 	for _, h := range validators {
 		h.markerLifetime = 5 * time.Second
 	}

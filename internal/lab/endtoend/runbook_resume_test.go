@@ -9,18 +9,14 @@ import (
 func resumeAfterPowerCut(t *testing.T, book *runbook, validators []*host, reader *host) {
 	const step = "Resume the chain"
 	epoch := strings.TrimSpace(validators[0].run(book.steps[variables] + `until kestrel status --json --node "$SELF" > status.json; do sleep 0.2; done; jq '.epoch // 0' status.json`))
-	cutPower := func() {
-		for _, h := range validators {
-			h.run("systemctl stop kestrel@validator; rm -r /run/kestrel")
-		}
-	}
-	cutPower()
+	cutPower(validators...)
 	for _, h := range validators {
 		h.start("validator")
 	}
 	book.follow("Wait for the network", reader)
-	cutPower()
-	book.follow("Replace a lost anchor", validators...)
+	cutPower(validators...)
+	book.follow("Replace a lost anchor", validators[0])
+	startWithoutData(book, validators[1:3]...)
 	validators[3].run("rm -r /var/lib/kestrel/validator")
 	for _, h := range validators {
 		h.start("validator")
@@ -33,4 +29,22 @@ func resumeAfterPowerCut(t *testing.T, book *runbook, validators []*host, reader
 		t.Errorf("the command says %q", said)
 	}
 	book.follow("Wait for the network", reader)
+}
+
+func cutPower(validators ...*host) {
+	for _, h := range validators {
+		h.run("systemctl stop kestrel@validator; rm -r /run/kestrel")
+	}
+}
+
+// startWithoutData runs each stopped validator for a moment before its data's volume is mounted. Its anchor then no longer proves its disk.
+func startWithoutData(book *runbook, validators ...*host) {
+	for _, h := range validators {
+		h.run(book.steps[variables] + `mv /var/lib/kestrel/validator /var/lib/kestrel/unmounted
+			systemctl start kestrel@validator
+			until grep -q 'majority is missing\|waiting to be added\|not among' <(kestrel status --node "$SELF" 2>&1); do sleep 0.1; done
+			systemctl stop kestrel@validator
+			rm -r /var/lib/kestrel/validator /run/kestrel
+			mv /var/lib/kestrel/unmounted /var/lib/kestrel/validator`)
+	}
 }

@@ -129,3 +129,9 @@ func (w *world) owesNoOrder() bool {
 	lacks := func(v *validator) bool { return v.anchor == nil }
 	return w.record.tip().Seq > 0 && !slices.ContainsFunc(w.validators, lacks) && w.anchorShare == 1 && w.reached[Amnesia] == 0 && w.restarts.asked == 0 && !w.changesValidators()
 }
+
+// lacksNote reports whether the validator may have pledged more than it has noted. It then seals only once a supermajority has pledged without it.
+func (v *validator) lacksNote() bool {
+	s := v.signed()
+	return s.Note.Partial || s.Note == seal.Note{} && !s.NeverPledged()
+}

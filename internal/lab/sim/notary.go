@@ -155,11 +155,11 @@ func (n *notary) inspect(at *node) {
 	}
 }
 
-// awaitsSeal is called once the calm is over. It reports whether a validator has yet to see that moment's chain sealed, although enough of them are voting.
+// awaitsSeal is called once the calm is over. It reports whether a validator has yet to see that moment's chain sealed, although enough of them are voting, and have their notes.
 func (n *notary) awaitsSeal() bool {
 	w := n.w
 	voting := slices.DeleteFunc(slices.Clone(w.validators), func(v *validator) bool { return v.process == nil || !v.process.view.Voting || !v.isMember() })
-	if !w.seals || w.ending != nil || len(voting) < supermajorityOf(w.committee().size()) || !w.committee().protocol.Rules().Seals {
+	if !w.seals || w.ending != nil || w.count(func(v *validator) bool { return slices.Contains(voting, v) && !v.lacksNote() }) < supermajorityOf(w.committee().size()) || !w.committee().protocol.Rules().Seals {
 		return false
 	}
 	if n.owedSince == 0 {

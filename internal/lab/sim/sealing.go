@@ -85,7 +85,7 @@ func (s *sealing) step() {
 	}
 	messages := s.messages
 	s.messages = nil
-	s.sealer.Step(s.steady(), seal.Standing{Keys: s.keys, CaughtUp: s.view.Voting, Undivided: s.view.Undivided, Committed: s.view.Locked}, messages)
+	s.sealer.Step(s.steady(), seal.Standing{Keys: s.keys, CaughtUp: s.view.Voting, NewKey: s.view.NewKey, Committed: s.view.Locked}, messages)
 	if pledges := s.replica.Seals().Pledges(); pledges != nil {
 		s.noteWritten(chain.StageSeal, pledges.Header.Block)
 	}

@@ -92,8 +92,8 @@ func (n *node) writeAnchor(ctx context.Context, write func() error) error {
 // noteSync records that the disk is synced up to the ticket. Until it has returned, nothing that the ticket covers may be sent.
 func (n *node) noteSync(ctx context.Context, ticket chainlog.Ticket) error {
 	view, synced := *n.currentView(), chainlog.SyncMarker{Boot: n.marker.boot, Ticket: ticket}
-	if err := n.updateAnchor(ctx, func(s *signstate.State) { s.Advance(synced, view.Progress) }); err != nil {
+	if err := n.updateAnchor(ctx, func(s *signstate.State) { s.Advance(synced, view.Progress); synced = s.ForHost(synced) }); err != nil {
 		return err
 	}
-	return n.marker.save(ticket, view, n.steady())
+	return n.marker.save(synced.Ticket, view, n.steady())
 }

@@ -152,3 +152,15 @@ func TestAnAnchorThatHangsKeepsNoValidatorFromStopping(t *testing.T) {
 		}
 	})
 }
+
+// The key may have run on another host since, with the anchor that is now lost.
+func TestAHostsMarkerProvesNothingOnceItsAnchorIsLost(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		n := newHosts(t, 1)
+		dir := n.adopt(0)
+		n.stop(0)
+		must(0, errors.Join(os.RemoveAll(dir), anchor.Create(dir, n.ValidatorKeys[0].Public(), false)))
+		n.start(0)
+		n.expectStatus(0, "asks for an order", func(s api.Status) bool { return strings.Contains(s.Reason, "this is a cold start") })
+	})
+}

@@ -1,7 +1,6 @@
 package validator
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -10,7 +9,6 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
-	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/protocol/recovery"
 )
@@ -41,13 +39,10 @@ func testNewcomer(t *testing.T, founders int) {
 	})
 }
 
-// Between its two processes, the key may have served on another host, and sealed another side there.
-func TestKnownIssueARestartedNewcomerBesideADeadValidatorPausesSealing(t *testing.T) {
+// Only its anchor shows that the key has not served on another host between its two processes.
+func TestARestartedNewcomerSealsBesideADeadValidator(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
-		records := t.TempDir()
-		n := newSealingNetwork(t, 4, func(v int, config *Config) {
-			config.RecordPrefix, config.Peers = filepath.Join(records, fmt.Sprint(v)), config.Peers[:4]
-		})
+		n := newSealingNetwork(t, 4, func(_ int, config *Config) { config.Peers = config.Peers[:4] })
 		n.expectSealed(n.members[0].url)
 		n.stop(3)
 		edits := n.newcomers(1)
@@ -56,8 +51,7 @@ func TestKnownIssueARestartedNewcomerBesideADeadValidatorPausesSealing(t *testin
 		n.beginEpochIn(chain.LatestProtocol, 0, edits...)
 		n.start(4)
 		n.expectStatus(4, "votes", func(s api.Status) bool { return s.Voting })
-		_, err := n.paySealed(n.connect(n.members[0].url), n.purchase(), 15*time.Second)
-		knownissue.Expect(t, "four of five seal nothing", err != nil)
+		n.expectSealed(n.members[0].url)
 	})
 }
 

@@ -31,10 +31,10 @@ type sealing struct {
 	wake chan struct{}
 	// riders takes a channel for the result of the core's next sync.
 	riders chan chan error
-	// final and undivided are as the loop last woke us for them.
-	final     uint64
-	undivided bool
-	notes     recordFile[seal.Note]
+	// final and newKey are as the loop last woke us for them.
+	final  uint64
+	newKey bool
+	notes  recordFile[seal.Note]
 	// remembers and reporters are as in seal.Sealer.
 	remembers atomic.Bool
 	reporters atomic.Pointer[[]chain.PrivateKey]
@@ -53,8 +53,8 @@ func newSealing(n *node) *sealing {
 
 // followLoop is called after each step of the loop, once its view is published.
 func (s *sealing) followLoop() {
-	if final, undivided := s.node.replica.Tip(chain.Final).Seq, s.node.currentView().Undivided; final != s.final || undivided != s.undivided {
-		s.final, s.undivided = final, undivided
+	if final, newKey := s.node.replica.Tip(chain.Final).Seq, s.node.currentView().NewKey; final != s.final || newKey != s.newKey {
+		s.final, s.newKey = final, newKey
 		nudge(s.wake)
 	}
 }
@@ -106,7 +106,7 @@ func (s *sealing) run(ctx context.Context) error {
 	warning, saved := reminder{after: firstWarning}, seal.Note{}
 	for sealer := seal.New(n.replica.Chain, s, n.recalled.Note); ctx.Err() == nil; {
 		view := n.currentView()
-		sealer.Step(n.steady(), seal.Standing{Keys: n.seat.Load().private, CaughtUp: view.Voting, Undivided: view.Undivided, Committed: view.Locked}, s.takeInbox())
+		sealer.Step(n.steady(), seal.Standing{Keys: n.seat.Load().private, CaughtUp: view.Voting, NewKey: view.NewKey, Committed: view.Locked}, s.takeInbox())
 		s.reporters.Store(new(sealer.Reporters()))
 		if s.remembers.Store(sealer.Remembers()); warning.due(n.steady(), view.Voting && (!sealer.Sure() || s.forgotEnd(sealer))) {
 			n.Log.Warn(s.describeDoubt(sealer))
@@ -196,7 +196,7 @@ func (s *sealing) describeDoubt(sealer *seal.Sealer) string {
 	if sealer.SignedElsewhere() {
 		return "this validator has pledged a block that is not on its chain, or whose hash it has yet to fetch, as " + place + " shows" + until + ": see 'A fork' in docs/recovery.md"
 	}
-	return "this validator has no note of what its keys have pledged" + until + ", or all of them are voting. If a former validator is gone without handing over, it also needs a waiver: see docs/seals.md"
+	return "this validator has no note of what its keys have pledged" + until + ". If they cannot, replace it with a new key: see 'Lost disks' in docs/seals.md"
 }
 
 // sync makes the store durable. On a slow disk it waits for the next vote's sync to do that, unless the chain stands still.

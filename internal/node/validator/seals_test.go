@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -15,13 +16,20 @@ import (
 	"kestrel/client"
 	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/lab/memnet"
+	"kestrel/internal/node/anchor"
 	"kestrel/internal/state/store"
 )
 
 // newSealingNetwork begins in the latest version.
 func newSealingNetwork(t *testing.T, size int, adjust ...func(int, *Config)) *network {
 	latest := chaintest.NewNetworkIn(chain.LatestProtocol, size, 2, 0)
-	n := newNetworkIn(t, t.TempDir(), size, append(adjust, func(_ int, config *Config) { config.Genesis = latest.Genesis })...)
+	anchors := t.TempDir()
+	n := newNetworkIn(t, t.TempDir(), size, append(adjust, func(v int, config *Config) {
+		if config.Genesis = latest.Genesis; config.RecordPrefix == "" {
+			config.Anchor, config.AnchorAnywhere = filepath.Join(anchors, fmt.Sprint(v)), true
+			_ = anchor.Create(config.Anchor, config.Key.Public(), true) // It exists from the second start on.
+		}
+	})...)
 	n.Network = latest
 	return n
 }

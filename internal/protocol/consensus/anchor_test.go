@@ -213,7 +213,7 @@ func TestANewcomerWithAFreshAnchorIsNoLostDisk(t *testing.T) {
 		}
 		c.blackOut(1, 2, 3)
 		c.expectProgress()
-		c.expect(c.nodes[3].View().Undivided, "after a crash %s, it may not seal", crash)
+		c.expect(c.nodes[3].View().NewKey, "after a crash %s, it may not seal", crash)
 	}
 }
 
@@ -223,4 +223,56 @@ func TestANewcomerThatHasVotedAndLostItsDiskIsLost(t *testing.T) {
 	c.addLate()
 	c.expectProgress()
 	c.expect(c.startEmptied(3, c.nodes[0]).View().DiskLost, "it counts as a witness")
+}
+
+func TestImagesOfAnEarlierEpochTakeNoOrderForIt(t *testing.T) {
+	t.Parallel()
+	c := anchoredCluster(t, 3)
+	images := []*store.Memory{c.nodes[0].memory.Clone(), c.nodes[1].memory.Clone(), c.nodes[2].memory.Clone()}
+	c.grow(5)
+	c.wire = nil
+	for v, image := range images {
+		c.start(chain.Validator(v), image)
+	}
+	c.isolate(c.nodes[:3]...)
+	c.run(3 * time.Second)
+	c.expect(c.nodes[0].Resume(recovery.Order{}) != nil, "the order is taken")
+	c.expectHalt(c.nodes[:3]...)
+}
+
+func TestVotesDoNotStandInForANote(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	n := c.start(0, new(store.Memory))
+	c.expectProgress()
+	c.run(time.Second)
+	c.expect(!n.View().NewKey, "a validator that may have pledged anything may seal")
+}
+
+// A fence that a validator finds behind a cut link rests on this.
+func TestNoValidatorCampaignsFarBeyondItsSyncedRound(t *testing.T) {
+	t.Parallel()
+	c := anchoredCluster(t, 5)
+	for _, n := range c.nodes {
+		n.diskHangs, c.lose = true, func(p packet) bool {
+			message, _, _ := Decode(n.Network, p.from, p.data)
+			if m, ok := message.(*chainlog.RaftMessage); ok && p.from == n.Self {
+				c.expect(m.Term.Round() <= n.log.Durable().Term.Round()+2, "it speaks in round %d, and has synced %d", m.Term.Round(), n.log.Durable().Term.Round())
+			}
+			return false
+		}
+		c.run(3 * time.Second)
+		n.diskHangs = false
+		c.expectProgress()
+	}
+}
+
+func TestAnEarlierBuildIsToldOfNoAnchor(t *testing.T) {
+	t.Parallel()
+	for protocol, told := range map[chain.Protocol]bool{4: false, chain.LatestProtocol: true} {
+		c := unstartedWithAnchors(t, 3)
+		c.protocol = protocol
+		c.begin()
+		c.expect(c.nodes[0].heard[1].report.Anchored == told, "a build of version %d is told: %t", protocol, !told)
+	}
 }

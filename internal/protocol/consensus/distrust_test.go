@@ -146,6 +146,7 @@ func TestAMajorityReachesAValidatorThatALiarLedFarAhead(t *testing.T) {
 	whole.Closes, whole.Next = true, victim.Self
 	l.tellAppend(l.honest[:1], victim.log.Raft.Last(), raftlog.Entry{Term: whole.Term}, l.entry(whole))
 	c.step()
+	c.step() // it campaigns once it has synced that round
 	c.expect(!l.honest[1].hearsCandidate(victim.log.Raft.Term().Round(), victim), "the victim is within reach")
 	c.expectProgress()
 }

@@ -11,7 +11,7 @@ import (
 	"kestrel/internal/state/store"
 )
 
-// secondChain rebuilds three founders whose chain has reached epoch 1, and begins them again. It returns one of the first chain's nodes.
+// secondChain rebuilds three founders without anchors whose chain has reached epoch 1, and begins them again. It returns one of the first chain's nodes.
 func secondChain(t *testing.T) (*cluster, *node) {
 	c := latestCluster(t, 3)
 	c.expect(c.offerMove(c.nodes[0]) == nil, "the change is refused")
@@ -51,26 +51,6 @@ func TestKnownIssueARestartIsStrandedIfMostOfItsDisksAreLostAndTheRestRestart(t 
 	}
 	c.attended = true
 	c.expectKnownHalt(kept[0])
-}
-
-func TestKnownIssueCrashesJustAsANeededNewcomerRejoinsNeedAnOrder(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 3)
-	key, memory := c.NewValidatorKey(), new(store.Memory)
-	c.expect(c.propose(c.nodes[0], 1, chain.Edit{Kind: chain.AddValidator, Validator: 3, Key: key.Public(), Address: "h:1"}) == nil, "the act was refused")
-	c.lose = func(p packet) bool { return p.to == 3 }
-	c.untilEpoch(1)
-	c.check(c.open(store.New(memory)).Epochs.Learn(c.nodes[0].Network.ProofsAfter(0)...))
-	c.ValidatorKeys, c.nodes, c.lose = append(c.ValidatorKeys[:3:3], key), append(c.nodes, nil), nil
-	c.until("the newcomer has rejoined", c.start(3, memory).election.Rejoined)
-	c.nodes[0].dead = true
-	for _, n := range c.nodes[1:] {
-		c.restartProcess(n)
-	}
-	c.expectKnownHalt(c.nodes[3])
-	c.restartProcess(c.nodes[0])
-	c.attended = true
-	c.expectProgress()
 }
 
 func TestKnownIssueARejoinOnSlowDisksMakesVerdictsLate(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/protocol/recovery"
 	"kestrel/internal/state/store"
 )
@@ -122,15 +123,15 @@ func TestAWitnessThatHasJustRebootedTellsAFounderOfItsStandInAtOnce(t *testing.T
 	c.within(time.Second, "the old disk is in doubt", func() bool { return !returned.election.Sure() })
 }
 
-// Those in touch hold and hear the same as in TestHalfOfTheValidatorsAreNoWitnessesIfOneMayHaveMoved.
-func TestKnownIssueHalfOfTheValidatorsWaitIfOneOfThemHasRestarted(t *testing.T) {
+func TestHalfOfTheValidatorsAreWitnessesEnoughIfTheyHaveAnchors(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 6)
-	c.nodes[1].dead, c.nodes[2].dead = true, true
-	c.restartProcess(c.nodes[0])
-	rebooted := c.restart(c.nodes[3])
-	c.expectKnownHalt(rebooted)
-	c.replaceDeadAndResume()
+	c := unstartedWithAnchors(t, 6)
+	c.Network = chaintest.NewNetworkIn(chain.LatestProtocol, 6, 8, firstSlot)
+	c.begin()
+	c.expectProgress()
+	c.blackOut(0, 4, 5)
+	c.start(3, new(store.Memory))
+	c.expectProgress()
 }
 
 // As above, but the restarted or the rebooted disk is old. Only the other of them still has the payment, and nothing but its statuses gets through.
@@ -215,18 +216,17 @@ func TestAMarkerProvesNothingToACommitteeWithOtherMembers(t *testing.T) {
 	c.expectVerdict(c.running(), id, acceptance, api.StateFinal)
 }
 
-// The price of that rule: a process that was only stopped looks just like the old host.
-func TestKnownIssueAShortStopAcrossAChangeOfMembersCostsAProof(t *testing.T) {
+// Without one, a process that was only stopped looks just like the old host.
+func TestAnAnchorProvesADiskAcrossAChangeOfMembers(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 4)
+	c := anchoredCluster(t, 4)
 	stopped := c.nodes[1]
 	stopped.dead = true
 	c.run(time.Second)
 	c.removeLast()
 	c.run(time.Second)
 	c.nodes[2].dead = true
-	c.expectKnownHalt(c.restartProcess(stopped))
-	c.expectProgress(c.restartProcess(c.nodes[2]))
+	c.expectProgress(c.restart(stopped))
 }
 
 func TestCrashesJustAsTheMembersChangeNeedNoOrder(t *testing.T) {
@@ -247,16 +247,19 @@ func (c *cluster) removeLast() {
 	c.untilEpoch(1)
 }
 
-// Its one witness cannot rule out that another machine has had the seat meanwhile.
-func TestKnownIssueAValidatorThatRestartsBehindACutLinkCannotRejoin(t *testing.T) {
+// Without an anchor, its one witness could not rule out that another machine has had the seat meanwhile.
+func TestAValidatorWithAnAnchorRejoinsBehindACutLink(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 5)
-	c.nodes[3].dead, c.nodes[4].dead = true, true
-	c.cutLinks([]chain.Validator{0, 2})
-	c.expectProgress(c.nodes[1])
-	c.expectKnownHalt(c.restartProcess(c.nodes[0]))
-	c.lose = nil
-	c.expectProgress()
+	for _, restart := range []func(*cluster, *node) *node{(*cluster).restartProcess, (*cluster).restart} {
+		c := anchoredCluster(t, 5)
+		c.nodes[3].dead, c.nodes[4].dead = true, true
+		c.cutLinks([]chain.Validator{0, 2})
+		c.expectProgress(c.nodes[1])
+		restart(c, c.nodes[0])
+		c.expectProgress(c.nodes[1])
+		c.lose = nil
+		c.expectProgress()
+	}
 }
 
 func TestARestartGoesOnIfMostOfItsDisksAreLostBeforeItBegins(t *testing.T) {

@@ -50,7 +50,7 @@ func TestANewcomerThatHoldsAFormerValidatorsKeyIsNotNew(t *testing.T) {
 		}
 		c.nodes[1].dead = true
 		c.expectProgress()
-		c.expect(newcomer.View().Undivided == (oldKey == "is gone"), "the old key %s, and it may sign: %t", oldKey, newcomer.View().Undivided)
+		c.expect(newcomer.View().NewKey == (oldKey == "is gone"), "the old key %s, and it may sign: %t", oldKey, newcomer.View().NewKey)
 	}
 }
 
@@ -66,7 +66,7 @@ func TestAnOrderThatIsHeardAfterItsFreezeMakesNoKeyNew(t *testing.T) {
 	c.run(markerLifetime + time.Second)
 	c.lose = nil
 	c.until("it has the order", func() bool { return late.election.Report().Ordered != 0 })
-	c.expect(!late.election.Undivided(), "a founder that has lost its disk takes its key for a new one")
+	c.expect(!late.election.NewKey(), "a founder that has lost its disk takes its key for a new one")
 }
 
 func TestAConsentDoesNotBeginARestartThatHasRunWithoutItsProcess(t *testing.T) {
@@ -110,7 +110,7 @@ func TestANewcomerThatWaitedOnABackupIsNew(t *testing.T) {
 	newcomer := c.addWaiting(1, c.NewValidatorKey())
 	newcomer.log.Trust, c.nodes[1].dead = chainlog.DiskUnproven, true
 	c.expectProgress()
-	c.expect(newcomer.View().Undivided, "it may not sign")
+	c.expect(newcomer.View().NewKey, "it may not sign")
 }
 
 func TestKnownIssueARestartIsStrandedIfAKeptKeyIsLostBeforeItsFirstBlock(t *testing.T) {

@@ -10,7 +10,6 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/lab/chaintest"
-	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/state/replica"
 	"kestrel/internal/state/store"
 )
@@ -585,10 +584,10 @@ func TestDisksThatWereLostBeforeARestartBeganHaveLostNothingOfItsEpoch(t *testin
 	c.expectProgress()
 }
 
-// Validators 1 and 2 finalize blocks. Then 2 is lost, and the whole host of 1 goes back to an image. Both that are left look as if they had only rebooted.
-func TestKnownIssueARestartBesideAnImageLosesFinalBlocks(t *testing.T) {
+// Validators 1 and 2 finalize blocks. Then 2 is lost, and the whole host of 1 goes back to an image. Only its anchor shows that.
+func TestAnImageGivesNoConsentToARestart(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 3)
+	c := anchoredCluster(t, 3)
 	c.proposerAfter(2)
 	image := c.nodes[1].memory.Clone()
 	c.isolate(c.nodes[0])
@@ -598,5 +597,5 @@ func TestKnownIssueARestartBesideAnImageLosesFinalBlocks(t *testing.T) {
 	c.start(1, image)
 	c.run(markerLifetime + 3*time.Second)
 	restart := c.draftRestart(c.nodes[0], 8, removal(2))
-	knownissue.Expect(t, "both consent to a base before the final block", c.gatherConsents(restart, c.running()...) == 2 && restart.Certificate.Seq < final)
+	c.expect(restart.Certificate.Seq < final && c.gatherConsents(restart, c.running()...) < 2, "both consent to a base before the final block")
 }

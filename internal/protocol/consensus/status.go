@@ -135,7 +135,10 @@ func (c *Core) reportFor(v chain.Validator) recovery.Report {
 	if c.election.Rejoined() && c.heard[v].state.Trust == chainlog.DiskRejoined && !c.log.LockIsStale() {
 		return recovery.Report{}
 	}
-	return c.election.Report()
+	report := c.election.Report()
+	// An earlier build would ban us for that byte, and a peer that is silent may have gone back to one.
+	report.Anchored = report.Anchored && c.heard[v].protocol.Rules().KnowsAnchors && c.Now-c.health.Peers[v].HeardAt < health.EchoLimit
+	return report
 }
 
 func (c *Core) onStatus(from chain.Validator, s *status, arrived time.Duration) {
@@ -151,7 +154,6 @@ func (c *Core) onStatus(from chain.Validator, s *status, arrived time.Duration) 
 		c.mempool.CloseLane()
 	}
 	c.heard[from] = *s
-	c.election.NoteVotes(from, s.votes)
 	if c.health.Peers[from].Live {
 		c.readIndex.hear(from, s, arrived)
 	}

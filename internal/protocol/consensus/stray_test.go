@@ -4,38 +4,27 @@ import (
 	"testing"
 	"time"
 
-	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/protocol/recovery"
 	"kestrel/internal/state/store"
 )
 
-// A sub-block names its chain's id and its lane's key, and the two chains have the same.
-func TestKnownIssueASecondChainsPaymentExecutesInTheFirst(t *testing.T) {
+// A payment that a second chain accepted could execute in the first, since both have the same id and keys.
+func TestEmptiedFoundersThatAreCutOffAcceptNoPayment(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 3)
+	c := anchoredCluster(t, 3)
 	c.grow(7)
-	c.allowForks, c.wire = true, nil
+	c.wire = nil
 	for v := range chain.Validator(3) {
 		c.start(v, new(store.Memory))
 	}
 	c.isolate(c.nodes[:3]...)
 	c.run(3 * time.Second)
-	c.check(c.nodes[0].Resume(recovery.Order{First: true}))
-	c.until("the second chain runs", func() bool { return c.nodes[2].View().AcceptUntil > c.now })
-	c.run(time.Second)
-
-	// One founder is emptied and finds the first chain, while another still sends it sub-blocks.
-	stray, witness, emptied := c.nodes[2], c.nodes[3], new(store.Memory)
-	c.check(c.open(store.New(emptied)).Epochs.Learn(witness.Network.ProofsAfter(0)...))
-	c.start(0, emptied)
-	c.lose = func(p packet) bool { return (p.to == 1 || p.to == 2) && p.from != 1 && p.from != 2 }
-	id, acceptance := c.pay(stray)
+	c.expect(c.nodes[0].Resume(recovery.Order{First: true}) != nil, "a second first start is obeyed")
 	c.run(3 * time.Second)
-	payment, err := witness.Replica.Payments.Payment(id, acceptance.LastSlot, false)
-	c.check(err)
-	knownissue.Expect(t, "the first chain executes it", stray.Network.Epoch == 0 && payment.State == api.StateFinal)
+	_, refusal := c.nodes[2].Admit(new(c.payment(2)))
+	c.expect(refusal != nil, "a founder accepts a payment")
 }
 
 func TestKnownIssueARestartIsStrandedIfTheOnlyDiskWithItsBaseIsLost(t *testing.T) {

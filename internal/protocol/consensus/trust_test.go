@@ -330,11 +330,11 @@ func TestAKeyThatComesLateFromAStandInLeavesTheDiskOld(t *testing.T) {
 	c.expectVerdict(c.nodes, id, acceptance, api.StateFinal)
 }
 
-// Four validators become seven. Then all but two have empty disks. Those two cannot know whether a newcomer has voted without them.
-func TestNewcomersCountAsLostDisks(t *testing.T) {
+// Four validators become seven. Then all but two have empty disks. Only the newcomers' anchors know whether they have voted.
+func TestNewcomersCountAsLostDisksOnlyIfTheyMayHaveVoted(t *testing.T) {
 	t.Parallel()
 	for _, voted := range []bool{false, true} {
-		c := newCluster(t, 4)
+		c := anchoredCluster(t, 4)
 		var edits []chain.Edit
 		for v := chain.Validator(4); v < 7; v++ {
 			key := c.NewValidatorKey()
@@ -359,9 +359,10 @@ func TestNewcomersCountAsLostDisks(t *testing.T) {
 			c.lose = nil
 		}
 		if startEmpty(2); !voted { // Nothing is lost then.
-			c.expectKnownHalt(c.nodes[4])
+			c.expectProgress()
+		} else {
+			c.expectHalt(c.nodes[2:]...)
 		}
-		c.expectHalt(c.nodes[2:]...)
 	}
 }
 
@@ -442,18 +443,20 @@ func TestAnOldDiskWithholdsItsGuessOnceAColdStartHasLostAValidator(t *testing.T)
 }
 
 // The backup has run for over 1.5 s, and hears validator 0 again before it knows that enough others are sure.
-func TestKnownIssueAnOldDisksGuessCostsAProofIfTooFewVouchForIt(t *testing.T) {
+func TestAnOldDisksGuessCostsNoAnchorsProof(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 7)
+	c := anchoredCluster(t, 7)
+	c.replaceAnchor(c.nodes[0]) // so that its next start begins an incarnation
 	backup := c.backUpAGuess()
+	c.replaceAnchor(c.nodes[0])
+	c.restart(c.nodes[0])
+	c.expectProgress()
 	c.nodes[0].dead, c.nodes[3].dead, c.nodes[6].dead = true, true, true
 	c.start(1, backup)
 	c.start(2, new(store.Memory))
 	c.run(2 * time.Second)
-	guessedAt := c.restartProcess(c.nodes[0])
+	c.restartProcess(c.nodes[0])
 	c.restartProcess(c.nodes[3])
-	c.expectKnownHalt(guessedAt)
-	c.nodes[6].dead = false
 	c.expectProgress()
 }
 

@@ -26,8 +26,8 @@ const finalFreshFor = 950 * time.Millisecond
 type View struct {
 	// Voting says that the validator has caught up since it started.
 	Voting bool
-	// DiskLost is as in chainlog.Trust, and Sure and Undivided as in election.Election.
-	DiskLost, Sure, Undivided bool
+	// DiskLost is as in chainlog.Trust, and Sure and NewKey as in election.Election.
+	DiskLost, Sure, NewKey bool
 	// DiskStuck says that it cannot vote now all the same, because its disk does not finish its syncs.
 	DiskStuck bool
 	// BacksOff says that it does without sub-blocks, because its link is too thin for them.
@@ -93,7 +93,7 @@ func (c *Core) View() View {
 		Idle:  c.health.Idle(), Lapsed: c.log.Lapsed(), Term: c.log.Raft.Term(), Peers: c.health.Alive - 1, Counts: c.Counts,
 	}
 	view.Head, view.Locked, view.HeadTerm = c.log.Head().Seq, c.log.Locked().Seq, c.log.Raft.Last().Term
-	view.DiskLost, view.Undivided = c.log.Trust.Lost(), c.election.Undivided()
+	view.DiskLost, view.NewKey = c.log.Trust.Lost(), c.election.NewKey()
 	view.Progress = signstate.Progress{Binds: c.log.Anchored || c.log.Durable().Trust == chainlog.DiskRejoined, Lost: view.DiskLost}
 	if view.Voting {
 		view.Progress.Locked = c.log.SyncedLock()

@@ -20,9 +20,9 @@ type Host struct {
 	MarkerLifetime time.Duration
 	// Keys are all that the process has, in use or not.
 	Keys []chain.PublicKey
-	// Born and NeverPledged are as in signstate.State.
-	Born         chain.PublicKey
-	NeverPledged bool
+	// Born, NeverVoted and NeverPledged are as in signstate.State.
+	Born                     chain.PublicKey
+	NeverVoted, NeverPledged bool
 }
 
 // Lifetime returns how long a sync marker counts after it was last renewed. It must end, because a validator that
@@ -43,7 +43,8 @@ type coldStart struct {
 	// consented is the act of a restart to which this process has consented. It stands for the first order of its epoch.
 	consented chain.Hash
 	Freeze    recovery.Freeze
-	undivided undivided
+	// newKey says that none of our keys had a seat before this process held it.
+	newKey bool
 	// boots sums the boot numbers of the peers that we have heard from, and last changed at metAt.
 	boots uint64
 	metAt time.Duration
@@ -62,7 +63,7 @@ func (c *coldStart) OnceLocked() uint64 { return c.Report().OnceLocked }
 func (c *coldStart) Report() recovery.Report {
 	ending := c.log.Replica.Head().Ending()
 	report := recovery.Report{
-		Head: c.log.Head().Seq, Locked: c.log.Locked().Seq, Ordered: c.ordered, FrozenFor: c.Freeze.Left(c.Now),
+		Head: c.log.Head().Seq, Locked: c.log.Locked().Seq, Ordered: c.ordered, Anchored: c.log.Anchored, FrozenFor: c.Freeze.Left(c.Now),
 		Changing: ending != nil && ending.Epoch > c.Network.Epoch,
 	}
 	if report.Changing && c.log.EpochIsOver() {
@@ -136,7 +137,7 @@ func (c *coldStart) takeOrder(roll recovery.Roll, freeze time.Duration, epochHas
 	if freeze == 0 && !epochHasRun && (newcomer || c.Network.Restarted()) {
 		c.log.Trust = max(c.log.Trust, chainlog.DiskUnproven) // it has lost nothing of this epoch
 		c.noteNewKey()
-		if c.Network.Epoch == 0 && c.log.Anchored && c.host.Born == c.Key.Public() && c.host.OnceLocked == 0 {
+		if c.Network.Epoch == 0 && c.log.Anchored && c.host.Born == c.Key.Public() && c.host.NeverVoted {
 			c.log.Trust = max(c.log.Trust, chainlog.DiskProven) // so the order outlives the process
 		}
 	}

@@ -228,10 +228,10 @@ func (e *Election) rotate() {
 	if told := e.log.Durable().Term; term != round.Start() && told != told.Round().Start() { // statuses carry the synced term
 		e.slow = e.detector.Slow
 	}
-	switch {
-	case head.Closes && head.Term == term && head.Next == e.Self && e.Rejoined() && e.log.CanExtend() && !e.log.EpochIsOver() && !e.KeepsTerm() && !owesEntries(e.log):
+	switch mayCampaign := e.Rejoined() && !outrunsDisk(e.log); {
+	case head.Closes && head.Term == term && head.Next == e.Self && mayCampaign && e.log.CanExtend() && !e.log.EpochIsOver() && !e.KeepsTerm() && !owesEntries(e.log):
 		e.campaign(round + 1)
-	case e.opensEpoch(term) && e.Network.Base.Next == e.Self && e.Rejoined() && e.log.CanExtend() && e.log.HasBase():
+	case e.opensEpoch(term) && e.Network.Base.Next == e.Self && mayCampaign && e.log.CanExtend() && e.log.HasBase():
 		e.campaign(round)
 	case e.roundHasFailed(round):
 		e.failOver(round + 1)

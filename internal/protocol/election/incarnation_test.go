@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"kestrel/chain"
-	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/protocol/chainlog"
 )
 
@@ -34,17 +33,24 @@ func TestALateStatusOfAnEndedProcessDoesNotSupersedeItsSuccessor(t *testing.T) {
 	}
 }
 
-func TestKnownIssueAWitnessThatRestartedBelievesALateStatusOfAnEndedProcess(t *testing.T) {
+func TestALateStatusOfAnEndedProcessCostsNoAnchorsProof(t *testing.T) {
 	t.Parallel()
 	e, present := onEmptyDisk(t), chainlog.Incarnation{ID: 2, Since: 30}
+	sync := func() {
+		e.log.Commit()
+		ticket, _, _ := e.log.Unsynced()
+		e.log.Synced(ticket)
+	}
 	e.log.NoteSighting(1, present) // as its disk has it
-	e.log.Commit()
-	ticket, _, _ := e.log.Unsynced()
-	e.log.Synced(ticket)
+	sync()
 	e.detector.Peers[1].Live = false
 	e.noteIncarnation(1, &State{Incarnation: chainlog.Incarnation{ID: 1}})
-	latest, _ := e.log.Sighted(1)
-	knownissue.Expect(t, "it takes the earlier incarnation for the latest", latest != present)
+	sync()
+	e.detector.Peers[1].Live = true
+	e.noteIncarnation(1, &State{HardState: chainlog.HardState{Trust: chainlog.DiskProven}, Incarnation: present, anchored: true})
+	if latest, _ := e.log.Sighted(1); latest != present || e.outdated[1] {
+		t.Errorf("it takes %+v for the latest incarnation", latest)
+	}
 }
 
 func TestADiskStopsCountingAsProvenBeforeThatIsSynced(t *testing.T) {

@@ -34,6 +34,8 @@ type State struct {
 	Choked bool
 	// PeerRejoins says that a live peer of the sender has found its fence, and needs rounds to pass. The proposer may not hear that one itself.
 	PeerRejoins bool
+	// anchored is not sent with the rest, but taken from the sender's report.
+	anchored bool
 }
 
 // CanVote reports whether a majority may count on the sender now, given that it is live.
@@ -115,6 +117,7 @@ func (p *peers) anyRejoins() bool {
 
 // Hear takes a peer's latest state, in which it corrects what we know better, and its receipt and report.
 func (e *Election) Hear(from chain.Validator, s *State, receipt Receipt, report recovery.Report) {
+	s.anchored = report.Anchored
 	e.noteIncarnation(from, s)
 	before := e.peers.states[from]
 	e.peers.states[from], e.peers.reports[from] = *s, report

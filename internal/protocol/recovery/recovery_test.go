@@ -12,7 +12,7 @@ import (
 )
 
 // disks counts witnesses by their trust.
-type disks struct{ empty, unproven, proven, rejoined int }
+type disks struct{ empty, unproven, proven, rejoined, anchored int }
 
 // ofForty returns their evidence. Those with data hold 100 partial blocks.
 func (d disks) ofForty(protocol chain.Protocol) Evidence {
@@ -28,6 +28,8 @@ func (d disks) ofForty(protocol chain.Protocol) Evidence {
 	add(d.unproven, full, chainlog.DiskUnproven)
 	add(d.proven, full, chainlog.DiskProven)
 	add(d.rejoined, full, chainlog.DiskRejoined)
+	full.Anchored = true
+	add(d.anchored, full, chainlog.DiskProven)
 	return e
 }
 
@@ -40,6 +42,8 @@ func TestWhatFortyValidatorsWaitFor(t *testing.T) {
 		{disks: disks{unproven: 1, rejoined: 20}},
 		{disks: disks{proven: 21}},
 		{disks: disks{proven: 2, rejoined: 19}},
+		{disks: disks{empty: 1, anchored: 20}},
+		{disks{anchored: 19, proven: 1, empty: 19}, WitnessesAbsent, 1},
 		{disks{rejoined: 20}, NoMajority, 1},
 		{disks{proven: 20, unproven: 18}, WitnessesAbsent, 1},
 		{disks{proven: 1, rejoined: 19, unproven: 19}, WitnessesAbsent, 1},
@@ -107,7 +111,7 @@ func TestListsOfValidatorsAreShortened(t *testing.T) {
 }
 
 func FuzzReport(f *testing.F) {
-	f.Add((&Report{Head: 1, Locked: 2, OnceLocked: 3, Ordered: 5, FrozenFor: 6e6, Begins: 7, Changing: true}).Append(nil))
+	f.Add((&Report{Head: 1, Locked: 2, OnceLocked: 3, Ordered: 5, FrozenFor: 6e6, Begins: 7, Changing: true, Anchored: true}).Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if report, err := chain.Decode[Report](data); err == nil {
 			if again, err := chain.Decode[Report](report.Append(nil)); err != nil || *again != *report || report.FrozenFor < 0 {

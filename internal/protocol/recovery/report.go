@@ -23,16 +23,25 @@ type Report struct {
 	Begins chain.Epoch
 	// MayHaveMoved says that another host may still have a valid marker for its seat.
 	MayHaveMoved bool
+	// Anchored is as in chainlog.Verdict. It is left out while it is false.
+	Anchored bool
 }
 
 // Append appends the report.
 func (r *Report) Append(b []byte) []byte {
 	b = wire.AppendVarints(b, r.Head, r.Locked, r.OnceLocked, uint64(r.Ordered), uint64(r.Begins), wire.Micros(r.FrozenFor))
-	return chain.AppendBool(chain.AppendBool(b, r.Changing), r.MayHaveMoved)
+	if b = chain.AppendBool(chain.AppendBool(b, r.Changing), r.MayHaveMoved); r.Anchored {
+		b = chain.AppendBool(b, true)
+	}
+	return b
 }
 
 // Read reads what Append wrote.
 func (r *Report) Read(d *chain.Decoder) {
 	r.Head, r.Locked, r.OnceLocked, r.Ordered = d.Uvarint(), d.Uvarint(), d.Uvarint(), Roll(d.Uvarint())
 	r.Begins, r.FrozenFor, r.Changing, r.MayHaveMoved = chain.Epoch(d.Uvarint()), wire.ReadMicros(d), d.Bool(), d.Bool()
+	if d.More() {
+		r.Anchored = d.Bool()
+		d.Require(r.Anchored, "a report spells out that it has no anchor")
+	}
 }

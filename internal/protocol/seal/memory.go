@@ -147,7 +147,7 @@ func (s *Sealer) isVouchedFor() bool {
 		return s.own.CaughtUp
 	case s.missesFormerValidators():
 		return false
-	case s.own.Undivided && !s.SignedElsewhere() && !s.gotFormerKey(): // or sealing would end for good once a third of the hosts had been replaced together
+	case s.own.NewKey && !s.SignedElsewhere() && !s.gotFormerKey():
 		return true
 	}
 	// Until the handover, the new committee's pledges say nothing of what the former one has sealed.

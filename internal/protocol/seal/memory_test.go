@@ -14,21 +14,21 @@ import (
 func TestAValidatorThatLostItsDiskSealsOnlyWhereItCanHaveSignedNoRival(t *testing.T) {
 	rival := seal.Note{Seq: 1, Hash: chain.Hash{1}}
 	for name, test := range map[string]struct {
-		note                            seal.Note
-		undivided, othersSuffice, signs bool
+		note                         seal.Note
+		newKey, othersSuffice, signs bool
 	}{
-		"it has pledged a rival":                 {note: rival, undivided: true},
-		"it has pledged a rival, and maybe more": {note: seal.Note{Seq: 1, Hash: chain.Hash{1}, Partial: true}, undivided: true},
+		"it has pledged a rival":                 {note: rival, newKey: true},
+		"it has pledged a rival, and maybe more": {note: seal.Note{Seq: 1, Hash: chain.Hash{1}, Partial: true}, newKey: true},
 		"it may have pledged more":               {note: seal.Note{Hash: chain.Hash{1}, Partial: true}},
-		"it may have, and all are with it":       {note: seal.Note{Hash: chain.Hash{1}, Partial: true}, undivided: true, signs: true},
+		"it may have, but its key is new":        {note: seal.Note{Hash: chain.Hash{1}, Partial: true}, newKey: true, signs: true},
 		"it has no note":                         {},
-		"it has no note, and all are with it":    {undivided: true, signs: true},
+		"it has no note, but its key is new":     {newKey: true, signs: true},
 		"a supermajority has pledged its chain":  {note: rival, othersSuffice: true, signs: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			b := newTable(t)
 			m := b.members[0]
-			m.Sealer, m.undivided, b.members[3].down = seal.New(m.Chain, m, test.note), test.undivided, !test.othersSuffice
+			m.Sealer, m.newKey, b.members[3].down = seal.New(m.Chain, m, test.note), test.newKey, !test.othersSuffice
 			for range 2 {
 				b.chain.Finalize()
 				b.run()
@@ -56,7 +56,7 @@ func TestNewKeysVouchForNobodyBeforeTheirHandover(t *testing.T) {
 		keys := slices.Clone(b.ValidatorKeys)
 		keys[2], keys[3] = b.KeyOf(b.chain.Network().Key(2)), b.KeyOf(b.chain.Network().Key(3))
 		b.ValidatorKeys = append(keys, b.ValidatorKeys...)
-		m.Sealer, m.undivided = seal.New(m.Chain, m, note), true
+		m.Sealer, m.newKey = seal.New(m.Chain, m, note), true
 		for range 3 {
 			b.chain.Finalize()
 			b.run()
@@ -67,16 +67,29 @@ func TestNewKeysVouchForNobodyBeforeTheirHandover(t *testing.T) {
 	}
 }
 
-// Validator 3 and one liar may have sealed another side with this key.
-func TestKnownIssueANewHostBesideADeadValidatorPausesSealing(t *testing.T) {
+func TestANewHostWithItsAnchorsNoteSealsBesideADeadValidator(t *testing.T) {
 	b := newTable(t)
 	m := b.members[0]
-	m.Sealer, b.members[3].down = seal.New(m.Chain, m, seal.Note{}), true
-	for range 3 {
-		b.chain.Finalize()
-		b.run()
-	}
-	knownissue.Expect(t, "three of four seal nothing", m.Seals().Latest().Seq() == 0)
+	b.chain.Finalize()
+	b.run()
+	m.Node = b.NewNode(replica.Options{})
+	m.Sealer, b.members[3].down = seal.New(m.Chain, m, m.Note()), true
+	final := b.chain.Finalize().Header.Seq
+	b.run()
+	b.expectSealed(0, final)
+}
+
+func TestANewHostWithItsAnchorsNoteHandsOverWithoutADeadValidator(t *testing.T) {
+	b := newTable(t)
+	m := b.members[0]
+	b.chain.Finalize()
+	b.run()
+	m.Node = b.NewNode(replica.Options{})
+	m.Sealer, b.members[3].down = seal.New(m.Chain, m, m.Note()), true
+	b.chain.ChangeValidators(chain.Edit{Kind: chain.RemoveValidator, Validator: 3})
+	final := b.chain.Finalize().Header.Seq
+	b.run()
+	b.expectSealed(0, final)
 }
 
 func TestAValidatorThatReturnsInAPauseGetsTheLastSeal(t *testing.T) {
@@ -140,7 +153,7 @@ func TestKnownIssueAHandoverCannotDoWithoutADeadValidatorAndALostNote(t *testing
 	b := newTable(t)
 	m := b.members[0]
 	b.chain.ChangeValidators(chain.Edit{Kind: chain.RemoveValidator, Validator: 3})
-	m.Sealer, m.undivided, b.members[3].down = seal.New(m.Chain, m, seal.Note{}), true, true
+	m.Sealer, m.newKey, b.members[3].down = seal.New(m.Chain, m, seal.Note{}), true, true
 	b.run()
 	act := b.chain.Network().WaiverAct(b.chain.Network().Committee)
 	for _, key := range b.OperatorKeys {
@@ -165,7 +178,7 @@ func TestANewcomerDoesNotHandOverWithAFormerKeyThatItGetsLater(t *testing.T) {
 		b := newTable(t)
 		m, old, edit := b.members[3], b.ValidatorKeys[former], b.Rekey(3)
 		b.chain.ChangeValidators(edit)
-		m.Sealer, m.undivided, m.keys = seal.New(m.Chain, m, seal.Note{}), true, []chain.PrivateKey{b.KeyOf(edit.Key)}
+		m.Sealer, m.newKey, m.keys = seal.New(m.Chain, m, seal.Note{}), true, []chain.PrivateKey{b.KeyOf(edit.Key)}
 		b.members[2].down, b.members[1].down = true, former == 2
 		if b.run(); former == 2 { // With the vote of 3, the newcomer is sure before it gets the key.
 			if err := m.Seals().Handovers.Take(&chain.Handover{Epoch: 1, Votes: b.chain.Handover(1, 4).Votes[3:]}); err != nil {
@@ -175,7 +188,7 @@ func TestANewcomerDoesNotHandOverWithAFormerKeyThatItGetsLater(t *testing.T) {
 		}
 		m.keys = append(m.keys, old)
 		b.run()
-		m.Sealer, m.undivided = seal.New(m.Chain, m, m.Note()), false
+		m.Sealer, m.newKey = seal.New(m.Chain, m, m.Note()), false
 		if b.run(); m.Seals().Handovers.To(1).Has(former) {
 			t.Errorf("it has handed over with key %d", former)
 		}
@@ -214,7 +227,7 @@ func TestAHostThatTakesOverAnotherSeatSealsOnlyOnceItIsVouchedFor(t *testing.T) 
 	final := b.chain.Finalize().Header.Seq
 	b.run()
 	b.expectSealed(1, sealed)
-	m.undivided = true
+	m.newKey = true
 	b.run()
 	b.expectSealed(1, final)
 }
@@ -234,7 +247,7 @@ func TestANewcomerDoesNotReportForAFormerKeyThatItGetsLater(t *testing.T) {
 		b.chain.ChangeValidators(edit)
 		both := []chain.PrivateKey{b.KeyOf(edit.Key), b.ValidatorKeys[3]}
 		if m.keys = both; newcomer {
-			m.Sealer, m.undivided, m.keys = seal.New(m.Chain, m, seal.Note{}), true, both[:1]
+			m.Sealer, m.newKey, m.keys = seal.New(m.Chain, m, seal.Note{}), true, both[:1]
 		}
 		b.run()
 		want := len(m.keys)
@@ -259,7 +272,7 @@ func TestAValidatorThatHasReportedSealsNothingAfterItLosesTheEnd(t *testing.T) {
 		}
 		note := m.Note()
 		m.Node, note.Partial = b.NewNode(replica.Options{}), backup
-		m.Sealer, m.undivided, b.members[3].down = seal.New(m.Chain, m, note), true, true
+		m.Sealer, m.newKey, b.members[3].down = seal.New(m.Chain, m, note), true, true
 		b.chain.Finalize()
 		b.run()
 		b.expectSealed(1, sealed)
@@ -279,7 +292,7 @@ func TestASnapshotDoesNotHideANotedRival(t *testing.T) {
 		if err := m.RestoreFrom(b.chain); err != nil {
 			t.Fatal(err)
 		}
-		m.Sealer, m.undivided, b.members[3].down = seal.New(m.Chain, m, seal.Note{Seq: pledged.Seq, Hash: pledged.Hash, Partial: test.partial}), true, true
+		m.Sealer, m.newKey, b.members[3].down = seal.New(m.Chain, m, seal.Note{Seq: pledged.Seq, Hash: pledged.Hash, Partial: test.partial}), true, true
 		if b.run(); m.Sure() || m.Seals().Latest() != nil {
 			t.Errorf("%+v: it signs without the hash at its note", test)
 		}
@@ -308,13 +321,13 @@ func TestAnEndByRetiredOperatorsLeavesTheNoteWhenItLapses(t *testing.T) {
 	b.expectSealed(1, final)
 }
 
-// A liar and validators 0 and 1 may have sealed the rival. Validator 1 has kept its note, but 0 hears only its votes.
-func TestKnownIssueVotesVouchForAHostAlthoughTheirValidatorHasNotedARival(t *testing.T) {
+// A liar and validators 0 and 1 may have sealed the rival. Validator 1 has kept its note, and 0 has lost its own.
+func TestALostNoteBesideANotedRivalSealsNothing(t *testing.T) {
 	b := newTable(t)
 	m, voter := b.members[0], b.members[1]
-	m.Sealer, m.undivided = seal.New(m.Chain, m, seal.Note{}), true
+	m.Sealer = seal.New(m.Chain, m, seal.Note{})
 	voter.Sealer = seal.New(voter.Chain, voter, seal.Note{Seq: 1, Hash: chain.Hash{1}})
-	final := b.chain.Finalize().Header.Seq
+	b.chain.Finalize()
 	b.run()
-	knownissue.Expect(t, "the other side is sealed too", m.Seals().Latest().Seq() == final)
+	b.expectSealed(0, 0)
 }

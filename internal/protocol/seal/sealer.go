@@ -30,8 +30,8 @@ type Standing struct {
 	Keys []chain.PrivateKey
 	// CaughtUp says that it has rejoined since it started, and holds a lock from after that.
 	CaughtUp bool
-	// Undivided says that its key is new, or that every other validator has voted for its chain since it started.
-	Undivided bool
+	// NewKey says that none of those can have signed anything yet.
+	NewKey bool
 	// Committed is the seq of the latest lock that the store's next sync will make durable.
 	Committed uint64
 }

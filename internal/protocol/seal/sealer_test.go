@@ -29,8 +29,8 @@ type member struct {
 	index chain.Validator
 	inbox []seal.Received
 	sent  [][]byte
-	// undivided is as in seal.Standing.
-	undivided bool
+	// newKey is as in seal.Standing.
+	newKey bool
 	// keys, if not nil, replace those of its seat.
 	keys []chain.PrivateKey
 	// These are its faults.
@@ -70,7 +70,7 @@ func (m *member) step() {
 	if keys == nil {
 		keys = m.table.ValidatorKeys[m.index:][:1]
 	}
-	m.Step(m.table.now, seal.Standing{Keys: keys, CaughtUp: !m.rejoining, Undivided: m.undivided, Committed: m.Locked().Header.Seq}, inbox)
+	m.Step(m.table.now, seal.Standing{Keys: keys, CaughtUp: !m.rejoining, NewKey: m.newKey, Committed: m.Locked().Header.Seq}, inbox)
 	if !m.diskHangs && m.BeginSync() {
 		m.Synced()
 	}

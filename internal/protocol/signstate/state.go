@@ -5,6 +5,8 @@
 package signstate
 
 import (
+	"math"
+
 	"kestrel/chain"
 	"kestrel/internal/protocol/chainlog"
 	"kestrel/internal/protocol/seal"
@@ -43,6 +45,11 @@ func (s State) OnceLocked() uint64 { return max(s.Locked, s.Note.Seq) }
 // NeverPledged reports whether the key Born has signed nothing that counts towards a seal. A note is saved before any such signature.
 func (s State) NeverPledged() bool { return s.Born != chain.PublicKey{} && s.Note == seal.Note{} }
 
+// NeverVoted reports whether the key Born has had no disk that could vote, as before a founder's first order.
+func (s State) NeverVoted() bool {
+	return s.Born != chain.PublicKey{} && s.Kept == chainlog.SyncMarker{} && s.OnceLocked() == 0
+}
+
 // Progress is what a core says of itself for its State.
 type Progress struct {
 	// Binds says that the anchor speaks for this process: it has judged its disk, or the process has rejoined and synced that.
@@ -68,6 +75,15 @@ func (s *State) Advance(synced chainlog.SyncMarker, p Progress) {
 	if s.Synced = synced; !p.Lost {
 		s.Kept = synced
 	}
+}
+
+// ForHost returns the marker to leave in the host's memory. Beside an anchor it matches no disk: a key that moves with its anchor
+// begins no incarnation, so nobody could tell the host that it left that its disk is old, were the anchor then lost.
+func (s State) ForHost(synced chainlog.SyncMarker) chainlog.SyncMarker {
+	if s.Stage == Anchored {
+		synced.Ticket = math.MaxUint64
+	}
+	return synced
 }
 
 // Beside returns an anchor's State, given what its host's own files hold. If those have come further, the key has voted without the anchor,
