@@ -108,6 +108,14 @@ func TestCamt053(t *testing.T) {
 	}
 	odd := s.expect("statement INDEX --from 2020-02-01 --format camt053 "+s.Address(2).String(), 0,
 		`>100.25<.*>100.24999<.*>0.00001</Amt><CdtDbtInd>DBIT.*exactly 0.000007.*>0.00</Amt><CdtDbtInd>CRDT.*exactly 0.000003.*are 100.25 and 100.249996\.`)
+	if strings.Count(text, "CLBD") != 3 || strings.Contains(text, "ITBD") {
+		t.Errorf("a month that is over is not closed: %s", text)
+	}
+	for _, open := range []string{odd, s.expect("statement --group acme INDEX --from 2020-02-01 --to today --format camt053", 0, "")} {
+		if strings.Contains(open, "CLBD") || strings.Count(open, "ITBD") != strings.Count(open, "<Stmt>") {
+			t.Errorf("a day that is still open is closed: %s", open)
+		}
+	}
 	t.Run("schema", func(t *testing.T) {
 		if os.Getenv(schemaVariable) == "" {
 			t.Skip("'scripts/test camt' fetches the schema and runs this; or set " + schemaVariable)

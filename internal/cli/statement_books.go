@@ -28,6 +28,8 @@ type statement struct {
 	api.Statement
 	api.Period
 	currency string
+	// interim says that the last day is not over. Period cannot tell, since only the first page asks for all of it.
+	interim bool
 	// entries is closed only once they have all come, and lead to the closing balance.
 	entries chan []api.Entry
 }
@@ -97,8 +99,9 @@ var errShorterPeriod = &api.IndexError{Reason: api.IndexBehind, Message: "the in
 func (s *statementCommand) list(ctx context.Context, index *client.Index, final uint64, to chan<- *statement) error {
 	query := client.PeriodQuery{From: s.days.start, To: s.days.end, NotBefore: final}
 	err := s.eachStatementPage(ctx, index, query, s.Timeout, func(page *api.StatementPage) error {
+		interim := s.days.end.IsZero() || page.To.Time().Before(s.days.end)
 		for _, each := range page.Statements {
-			if err := send(ctx, to, &statement{each, page.Period, page.Currency, make(chan []api.Entry, pagesAhead)}); err != nil {
+			if err := send(ctx, to, &statement{each, page.Period, page.Currency, interim, make(chan []api.Entry, pagesAhead)}); err != nil {
 				return err
 			}
 		}

@@ -45,7 +45,11 @@ func (f *statementCamt) begin(s *statement) error {
 		id[:16], now, statementTime(s.From, f.zone), statementTime(last, f.zone))
 	f.printf("<Acct>%s<Ccy>%s</Ccy><Nm>%v</Nm><Svcr><FinInstnId><Othr><Id>KESTREL</Id></Othr></FinInstnId></Svcr></Acct>\n", camtAccount(s.Account), f.currency, s.Account)
 	f.balance("OPBD", s.Opening, s.From)
-	f.balance("CLBD", s.Closing, last)
+	if s.interim {
+		f.balance("ITBD", s.Closing, last)
+	} else {
+		f.balance("CLBD", s.Closing, last)
+	}
 	return nil
 }
 
