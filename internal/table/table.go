@@ -36,7 +36,22 @@ type Row struct {
 	Address   chain.Address
 	Amount    chain.Amount
 	Reference string
+	// unchecked says that the address has no checksum.
+	unchecked bool
 }
+
+// Unchecked returns the addresses that were written without a checksum, and so may have a typo.
+func Unchecked(rows []Row) (addresses []chain.Address) {
+	for _, row := range rows {
+		if row.unchecked && row.Address.String() != strings.ToLower(row.Address.String()) {
+			addresses = append(addresses, row.Address)
+		}
+	}
+	return addresses
+}
+
+// errEncoding is about a cell that is needed. Other columns may be in any encoding.
+var errEncoding = errors.New(`the file is not in UTF-8: save it as "CSV UTF-8"`)
 
 // Read returns a table's rows in order, or an error that names the first line that is wrong.
 func Read(from io.Reader, layout Layout) ([]Row, error) {
@@ -85,10 +100,17 @@ func (r *Row) fill(head *header, record []string, amounts *amountColumn, index i
 	if err != nil {
 		return err
 	}
+	if slices.ContainsFunc(cells, isNotText) {
+		return errEncoding
+	}
+	r.unchecked = !hasChecksum(cells[0])
 	if r.Address, err = parseAddress(cells[0]); err != nil || len(cells) == 1 {
 		return err
 	}
 	for _, column := range head.currencies {
+		if isNotText(record[column]) {
+			return errEncoding
+		}
 		if err := amounts.checkCurrency(record[column]); err != nil {
 			return err
 		}
@@ -96,19 +118,23 @@ func (r *Row) fill(head *header, record []string, amounts *amountColumn, index i
 	if r.Amount, err = amounts.read(cells[1], index); err != nil || len(cells) == 2 {
 		return err
 	}
-	if !utf8.ValidString(cells[2]) {
-		return errors.New("the file is not in UTF-8: save it as \"CSV UTF-8\"")
-	}
 	// Systems store accents in different ways, and a reference must stay the same when another saves the file.
 	r.Reference = norm.NFC.String(cells[2])
 	return chain.CheckReference(r.Reference)
+}
+
+func isNotText(text string) bool { return !utf8.ValidString(text) }
+
+// hasChecksum reports whether an address has its digits in mixed case.
+func hasChecksum(address string) bool {
+	return strings.ContainsAny(address, "abcdef") && strings.ContainsAny(address, "ABCDEF")
 }
 
 func parseAddress(cell string) (address chain.Address, _ error) {
 	if !strings.HasPrefix(cell, "0x") && !strings.HasPrefix(cell, "0X") {
 		return address, fmt.Errorf("%.60q is not an address: if this row holds a total or a note, delete it", cell)
 	}
-	if digits := cell[2:]; digits == strings.ToUpper(digits) { // Only mixed case carries a checksum.
+	if !hasChecksum(cell) {
 		cell = strings.ToLower(cell)
 	}
 	if err := address.UnmarshalText([]byte(cell)); err != nil {
@@ -167,6 +193,11 @@ func findHeader(text *bufio.Reader, names []string) (*header, error) {
 			}
 		}
 		title = append(title, line)
+	}
+	if text := strings.Join(title, ""); strings.ContainsRune(text, 0) { // as in a workbook, or in UTF-16 without its mark
+		return nil, errEncoding
+	} else if isNotText(text) {
+		return nil, fmt.Errorf("no column is named %s, and %w", strings.Join(fewestMissing, " or "), errEncoding)
 	}
 	return nil, fmt.Errorf("no column is named %s: a line above the rows must name the columns, such as %s",
 		strings.Join(fewestMissing, " or "), strings.Join(names, ","))

@@ -18,7 +18,7 @@ var (
 	expand   = strings.NewReplacer("ANN", ann.String(), "BOB", bob.String(), "UPPER", strings.ToUpper(ann.String())).Replace
 )
 
-func sameEntry(a, b Row) bool { a.Line = b.Line; return a == b }
+func sameEntry(a, b Row) bool { a.Line, a.unchecked = b.Line, b.unchecked; return a == b }
 
 var spellings = map[string]string{
 	"clean":           "address,amount,reference\nANN,1250.50,Müller\nBOB,2000,\n",
@@ -35,7 +35,7 @@ var spellings = map[string]string{
 func TestEverySpellingGivesTheSameRows(t *testing.T) {
 	check := func(name, text string) {
 		rows, err := Read(iotest.OneByteReader(strings.NewReader(text)), payroll)
-		if err != nil || !slices.EqualFunc(rows, []Row{{0, ann, 1250_500000, "Müller"}, {0, bob, 2000 * chain.Unit, ""}}, sameEntry) {
+		if err != nil || !slices.EqualFunc(rows, []Row{{Address: ann, Amount: 1250_500000, Reference: "Müller"}, {Address: bob, Amount: 2000 * chain.Unit}}, sameEntry) {
 			t.Errorf("%s: got %v, %v", name, rows, err)
 		}
 	}
@@ -144,5 +144,29 @@ func TestThreeDigitsAreDecimalsInACurrencyThatHasThree(t *testing.T) {
 	}
 	if rows, err := Read(strings.NewReader(expand("address;amount\nANN;2.400\nBOB;7,5")), dinars); err == nil {
 		t.Errorf("a stray comma gave %v", rows)
+	}
+}
+
+func TestAFileInAnotherEncodingIsRefusedForThat(t *testing.T) {
+	unmarked, _ := unicode.UTF16(unicode.LittleEndian, unicode.IgnoreBOM).NewEncoder().String(expand(spellings["clean"]))
+	for name, text := range map[string]string{
+		"a euro sign":           "address;amount;reference\nANN;1.250,50 \x80;x",
+		"a no-break space":      "address;amount;reference\nANN;1\xa0250,50;x",
+		"beside an address":     "address;amount;reference\nANN\xa0;1;x",
+		"a currency":            "address;amount;reference;currency\nANN;1;x;\x80",
+		"beside a column name":  "address\xa0;amount;reference\nANN;1;x",
+		"UTF-16 without a mark": unmarked,
+		"a workbook":            "PK\x03\x04\x14\x00\x06\x00",
+	} {
+		if _, err := Read(strings.NewReader(expand(text)), payroll); err == nil || !strings.Contains(err.Error(), "CSV UTF-8") {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestOnlyMixedCaseIsAChecksum(t *testing.T) {
+	rows, err := Read(strings.NewReader(expand("address\nANN\nUPPER\n"+strings.ToLower(bob.String()))), Layout{})
+	if got := Unchecked(rows); err != nil || !slices.Equal(got, []chain.Address{ann, bob}) {
+		t.Error(got, err)
 	}
 }
