@@ -111,6 +111,9 @@ type draftIssueCommand struct {
 }
 
 func (c *draftIssueCommand) Run(ctx context.Context, out io.Writer) error {
+	if err := c.confirmPayees(ctx, nil, c.To.addresses()...); err != nil {
+		return err
+	}
 	issue := &chain.Issue{Issuer: chain.Address(c.Issuer), To: chain.Address(c.Issuer), Amount: chain.Amount(c.Amount), Reference: c.Reference}
 	if c.To != nil {
 		issue.To = chain.Address(*c.To)

@@ -105,6 +105,9 @@ type draftSeizeCommand struct {
 }
 
 func (c *draftSeizeCommand) Run(ctx context.Context, out io.Writer) error {
+	if err := c.confirmPayees(ctx, nil, chain.Address(c.To)); err != nil {
+		return err
+	}
 	open, err := c.openCase(ctx)
 	if err != nil {
 		return err

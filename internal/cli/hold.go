@@ -96,6 +96,9 @@ func (c *captureCommand) Validate() error {
 }
 
 func (c *captureCommand) Run(ctx context.Context, out io.Writer) error {
+	if err := c.confirmPayees(ctx, c.parts()); err != nil {
+		return err
+	}
 	capture := client.Capture{Hold: c.Hold, All: c.Amount == nil, KeepOpen: c.KeepOpen, Reference: c.Reference, Parts: c.parts()}
 	if c.Amount != nil {
 		capture.Amount = chain.Amount(*c.Amount)

@@ -105,7 +105,7 @@ func (k *keyShowCommand) Run(out io.Writer) error {
 }
 
 func (k *keyShowCommand) show(out io.Writer, key client.Signer, public []byte) error {
-	return show(out, k.JSON, map[string]any{"address": key.Account(), "public_key": fmt.Sprintf("%#x", public)},
+	return show(out, k.JSON, map[string]any{"address": key.Account().String(), "public_key": fmt.Sprintf("%#x", public)},
 		fmt.Sprintf("address     %v\npublic key  %#x\n", key.Account(), public))
 }
 

@@ -89,6 +89,9 @@ func (p *payCommand) Run(ctx context.Context, out io.Writer) error {
 	if err != nil {
 		return err
 	}
+	if err := p.confirmPayees(ctx, append(p.parts(), p.Request.Parts.List()...), append(p.To.addresses(), p.Request.Payee)...); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(ctx, p.Timeout)
 	defer cancel()
 	c, err := p.connectFor(ctx, p.Request.Request)

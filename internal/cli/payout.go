@@ -67,6 +67,12 @@ func (p *payoutCommand) Run(ctx context.Context, out io.Writer) error {
 		return exitError{fmt.Errorf("the results cannot be written, so nothing was sent; choose another file with --results: %w", err), exitUsage}
 	}
 
+	stall.Stop()
+	if err := p.confirmUnchecked(ctx, table.Unchecked(rows)); err != nil {
+		return err
+	}
+	stall.Reset(p.Timeout)
+
 	payout := client.Payout{ID: p.ID, DryRun: p.DryRun, Rate: int(p.Rate)}
 	for _, row := range rows {
 		payout.Rows = append(payout.Rows, client.PayoutRow{Payee: row.Address, Amount: row.Amount, Reference: row.Reference})

@@ -110,7 +110,7 @@ func (p Program) Main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// The first signal asks for a clean stop, and a second one kills.
 	context.AfterFunc(ctx, stop)
-	err := explainEnd(p.run(ctx, os.Args[1:], os.Stdout))
+	err := explainEnd(p.run(withTerminal(ctx), os.Args[1:], os.Stdout))
 	if err == nil {
 		return
 	}
@@ -170,6 +170,7 @@ func (p Program) run(ctx context.Context, args []string, stdout io.Writer) (err 
 			}
 		}()
 	}
+	ctx = context.WithValue(ctx, argumentsKey{}, args)
 	command.BindTo(keys.addTo(ctx, args), (*context.Context)(nil))
 	return explainForbidden(command.Run())
 }

@@ -39,6 +39,9 @@ func (r *requestCommand) Validate() error {
 }
 
 func (r *requestCommand) Run(ctx context.Context, out io.Writer) error {
+	if err := r.confirmPayees(ctx, r.parts(), chain.Address(r.To)); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(ctx, r.Timeout)
 	defer cancel()
 	c, err := r.connect(ctx)

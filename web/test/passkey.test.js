@@ -72,7 +72,7 @@ test("a tap that moves through other lanes needs one prompt, and charges once", 
 
 test("a passkey pays from an account that has authorized it, within its limit", async () => {
   const key = `${devnet.dir}/keys/account-1.key`;
-  const { address } = await kestrel("key", "show", key, "--json");
+  const address = (await kestrel("key", "show", key, "--json")).address.toLowerCase();
   const { publicKey } = await page.evaluate(() => JSON.parse(localStorage.passkey));
   await command("key", "authorize", publicKey, "--key", key, "--may", "pay", "--limit", "5", "--per", "24h");
   const payFromAccount = () =>

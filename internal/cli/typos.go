@@ -1,0 +1,140 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/term"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/client"
+)
+
+const (
+	// lookUpPatience is how long a node may take to say whether some accounts are in use.
+	lookUpPatience = 5 * time.Second
+	// doubtsShown is how many addresses one question lists.
+	doubtsShown = 10
+)
+
+// A terminal is where a person can be asked. A command's context has one only if somebody is there.
+type terminal struct {
+	answers   io.Reader
+	questions io.Writer
+}
+
+type (
+	terminalKey  struct{}
+	argumentsKey struct{}
+)
+
+func withTerminal(ctx context.Context) context.Context {
+	if !term.IsTerminal(int(os.Stdin.Fd())) || !term.IsTerminal(int(os.Stderr.Fd())) {
+		return ctx
+	}
+	return context.WithValue(ctx, terminalKey{}, &terminal{os.Stdin, os.Stderr})
+}
+
+var errNotConfirmed = exitError{errors.New("the payee was not confirmed, so nothing was done"), exitUsage}
+
+// confirmPayees is confirmUnchecked for those of the payees that the command line spells without a checksum, also within a request.
+func (f *clientFlags) confirmPayees(ctx context.Context, parts []chain.Part, payees ...chain.Address) error {
+	for _, part := range parts {
+		payees = append(payees, part.Payee)
+	}
+	args, _ := ctx.Value(argumentsKey{}).([]string)
+	return f.confirmUnchecked(ctx, slices.DeleteFunc(payees, func(payee chain.Address) bool {
+		plain := strings.ToLower(payee.String())
+		return plain == payee.String() || !slices.ContainsFunc(args, func(arg string) bool { return strings.Contains(arg, plain) })
+	}))
+}
+
+// confirmUnchecked takes addresses that came without a checksum. At a terminal, it asks about those that are not known to hold money,
+// since a typo gives an account that nobody owns. Call it before any timeout begins.
+func (f *clientFlags) confirmUnchecked(ctx context.Context, payees []chain.Address) error {
+	at, attended := ctx.Value(terminalKey{}).(*terminal)
+	if !attended || len(payees) == 0 {
+		return nil
+	}
+	doubted, unknown := f.unused(ctx, payees)
+	if len(doubted) == 0 {
+		return nil
+	}
+	question := "These addresses have no checksum, and hold no money:\n"
+	if unknown {
+		question = "These addresses have no checksum, and no node has said that they hold money:\n"
+	}
+	for _, payee := range doubted[:min(len(doubted), doubtsShown)] {
+		question += fmt.Sprintf("  %#x\n", payee[:]) // A checksum would vouch for a typo.
+	}
+	if len(doubted) > doubtsShown {
+		question += fmt.Sprintf("  and %d more\n", len(doubted)-doubtsShown)
+	}
+	if !at.confirm(ctx, question+"If a digit is wrong, the money is lost. Go on? [y/N] ") {
+		return errNotConfirmed
+	}
+	return nil
+}
+
+// unused leaves out the accounts that own money. If it reports unknown, some of the rest may do so too.
+func (f *clientFlags) unused(ctx context.Context, accounts []chain.Address) (unused []chain.Address, unknown bool) {
+	connecting, cancel := context.WithTimeout(ctx, lookUpPatience)
+	defer cancel()
+	c, err := f.connect(connecting)
+	if err != nil {
+		return accounts, true
+	}
+	defer c.Close()
+	for len(accounts) > 0 {
+		some := accounts[:min(len(accounts), api.MaxBalances)]
+		owned, err := ownedBy(ctx, c, some)
+		if err != nil {
+			return append(unused, accounts...), true
+		}
+		for i, account := range some {
+			if owned[i] == 0 {
+				unused = append(unused, account)
+			}
+		}
+		accounts = accounts[len(some):]
+	}
+	return unused, false
+}
+
+func ownedBy(ctx context.Context, c *client.Client, accounts []chain.Address) ([]chain.Amount, error) {
+	ctx, cancel := context.WithTimeout(ctx, lookUpPatience)
+	defer cancel()
+	balances, err := c.Balances(ctx, accounts)
+	return balances.Owned, err
+}
+
+func (t *terminal) confirm(ctx context.Context, question string) bool {
+	_, _ = io.WriteString(t.questions, question) // Nobody says yes to a question that was not shown.
+	answer := make(chan string, 1)
+	go func() {
+		line, _ := bufio.NewReader(t.answers).ReadString('\n')
+		answer <- strings.ToLower(strings.TrimSpace(line))
+	}()
+	select {
+	case word := <-answer:
+		return word == "y" || word == "yes"
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// addresses returns the account, unless it is nil.
+func (a *account) addresses() []chain.Address {
+	if a == nil {
+		return nil
+	}
+	return []chain.Address{chain.Address(*a)}
+}
