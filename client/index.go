@@ -19,6 +19,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	dialing "kestrel/internal/dial"
 	"kestrel/internal/redact"
 )
 
@@ -35,9 +36,13 @@ type Index struct {
 	Token string
 	// Keys, in place of a Token, read their own accounts at an index that is open to keys.
 	Keys []Signer
-	// HTTP, if not nil, replaces [http.DefaultClient].
+	// HTTP, if not nil, replaces a client that is like [http.DefaultClient], but waits for no silent name server or address.
 	HTTP *http.Client
 }
+
+var indexHTTP = &http.Client{Transport: &http.Transport{
+	DialContext: dialing.Context, Proxy: http.ProxyFromEnvironment, ForceAttemptHTTP2: true, IdleConnTimeout: 90 * time.Second,
+}}
 
 const (
 	// indexPatience is longer than an index waits for its database, so that its own error arrives first.

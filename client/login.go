@@ -153,7 +153,7 @@ func (x *Index) keysFor(ctx context.Context, path string) []Signer {
 
 // do makes a request. If the index wants a token and there is none, it shows one key's login after another until one will do.
 func (x *Index) do(request *http.Request) (*http.Response, error) {
-	ctx, web := request.Context(), cmp.Or(x.HTTP, http.DefaultClient)
+	ctx, web := request.Context(), cmp.Or(x.HTTP, indexHTTP)
 	response, err := web.Do(request)
 	if err != nil || response.StatusCode != http.StatusUnauthorized || x.Token != "" || request.Method != http.MethodGet {
 		return response, err

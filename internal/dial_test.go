@@ -17,6 +17,9 @@ func TestProgramsResolveNamesInOnePlace(t *testing.T) {
 			if from, name := f.reference(node); from == "net" && slices.Contains(resolving, name) || from == "crypto/tls" && (name == "Dial" || name == "Dialer") {
 				t.Errorf("%s uses %s.%s", f.path, from, name)
 			}
+			if from, name := f.reference(node); from == "net/http" && slices.Contains([]string{"DefaultClient", "Get", "Head", "Post", "PostForm"}, name) {
+				t.Errorf("%s uses http.%s", f.path, name)
+			}
 			literal, ok := node.(*ast.CompositeLit)
 			if !ok {
 				return true
