@@ -127,6 +127,15 @@ func TestARepeatedCaptureIsNotCalledDeniedIfItsKeyMayNotReadTheIndex(t *testing.
 	s.expect(capture, exitUndecided, `^$`)
 }
 
+func TestAKeyWithPayeesRepeatsACaptureAtAPrivateIndex(t *testing.T) {
+	s := newShop(t)
+	s.expect("key authorize "+s.key+" --key TILL NODE --may capture --to "+s.Address(0).String(), 0, "")
+	private := s.shop("--database KEY.private.db --open-to payers --access " + os.DevNull)
+	capture := "capture --key " + s.key + " --from " + s.Address(1).String() + " NODE --index " + private.index.URL + " " + private.sell("--amount 5 --hold 1h").ID.String()
+	s.expect(capture, 0, `^Captured `)
+	s.expect(capture, 0, `^Captured `)
+}
+
 func TestKnownIssueAKeyWithPayeesCannotRefundAtAPrivateIndex(t *testing.T) {
 	s := newShop(t)
 	s.expect("key authorize "+s.key+" --key TILL NODE --may refund --to "+s.Address(0).String(), 0, "")

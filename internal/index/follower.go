@@ -32,6 +32,8 @@ const (
 	stopPatience = 10 * time.Second
 	// mostFiltered is the longest list of accounts that a node will filter by.
 	mostFiltered = 10_000
+	// followerLoop is its name at the watchdog.
+	followerLoop = "follows the chain"
 )
 
 // A follower copies the nodes' events into the database. Whatever goes wrong, it does the same
@@ -43,6 +45,7 @@ type follower struct {
 	freshness *freshness
 	webhooks  *webhook.Dispatcher
 	failures  taskFailures
+	watchdog  *wait.Watchdog
 	// nodes is nil until one of them has answered.
 	nodes atomic.Pointer[client.Client]
 	// held has the conflict. Whoever changes or saves that takes it out meanwhile.
@@ -237,10 +240,12 @@ func (f *follower) follow(ctx context.Context, nodes *client.Client) error {
 			if err == nil && f.freshness.endedSilences() != silences {
 				return errOldSubscription
 			}
+			end := f.watchdog.Begin(followerLoop)
 			unsaved := f.noteConflict(ctx, known, &event, err)
 			if (!event.Stale || event.Late) && (err == nil || errors.Is(err, client.ErrReset)) {
 				f.freshness.confirm(known, silences)
 			}
+			end()
 			if err := errors.Join(err, unsaved); errors.Is(err, client.ErrReset) {
 				return fmt.Errorf("no node in reach has the history that the index needs next: %w", err)
 			} else if err != nil {
@@ -276,14 +281,9 @@ func (f *follower) write(ctx context.Context, writer *database.Writer, events <-
 	for ; ; silence.Reset(retryPause) {
 		select {
 		case first := <-events:
-			if batch := nextBatch(first, events, writer.Rows); len(batch) > 0 {
-				if err := f.apply(ctx, writer, batch); err != nil {
-					return err
-				}
-			} else if err := f.saveEdits(ctx, writer); err != nil {
+			if err := f.writeBatch(ctx, writer, nextBatch(first, events, writer.Rows)); err != nil {
 				return err
 			}
-			f.freshness.advance(writer.Progress())
 		case <-silence.C:
 			if err := f.saveEdits(ctx, writer); err != nil {
 				return err
@@ -292,6 +292,19 @@ func (f *follower) write(ctx context.Context, writer *database.Writer, events <-
 			return cmp.Or(f.saveEdits(ctx, writer), ctx.Err())
 		}
 	}
+}
+
+func (f *follower) writeBatch(ctx context.Context, writer *database.Writer, batch []api.Event) (err error) {
+	defer f.watchdog.Begin(followerLoop)()
+	if len(batch) > 0 {
+		err = f.apply(ctx, writer, batch)
+	} else {
+		err = f.saveEdits(ctx, writer)
+	}
+	if err == nil {
+		f.freshness.advance(writer.Progress())
+	}
+	return err
 }
 
 func (f *follower) apply(ctx context.Context, writer *database.Writer, batch []api.Event) error {
@@ -308,6 +321,7 @@ func (f *follower) apply(ctx context.Context, writer *database.Writer, batch []a
 
 // saveEdits saves the groups' edits that no event has brought along. It makes a stop wait, since the next start could not date them.
 func (f *follower) saveEdits(ctx context.Context, writer *database.Writer) error {
+	defer f.watchdog.Begin(followerLoop)()
 	if !f.db.HasUnsavedEdits() {
 		return nil
 	}

@@ -104,17 +104,18 @@ func Run(ctx context.Context, config Config) error {
 	fresh := &freshness{laggingAfter: cmp.Or(config.LaggingAfter, laggingAfter), started: steadyNow()}
 	metrics := newMetrics(fresh)
 	metrics.MustRegister(config.Collectors...)
-	follow := &follower{config: config, db: db, scope: scope, freshness: fresh, note: &conflictNote{path: config.ConflictFile, log: config.Log}}
+	watchdog := new(wait.Watchdog)
+	follow := &follower{config: config, watchdog: watchdog, db: db, scope: scope, freshness: fresh, note: &conflictNote{path: config.ConflictFile, log: config.Log}}
 	defer follow.note.flush()
 	webhooks := webhook.NewDispatcher(webhook.Config{
-		DB: db, Access: config.Access, Groups: config.Groups, Guard: config.Guard, Dialer: config.WebhookDialer, Backoff: config.Backoff, Log: config.Log, Metrics: metrics,
+		DB: db, Access: config.Access, Groups: config.Groups, Guard: config.Guard, Dialer: config.WebhookDialer, Backoff: config.Backoff, Log: config.Log, Metrics: metrics, Watchdog: watchdog,
 		Current:     func() bool { return !fresh.Health().At(chain.Provisional).Stale },
 		Unconfirmed: follow.holdsWebhooks, Held: func() bool { return follow.holdsWebhooks() && !fresh.vouchesForSeals() },
 	})
 	follow.webhooks = webhooks
 	books := database.NewBooks(db)
 	handler := httpapi.New(httpapi.Config{
-		DB: db, Books: books, Scope: scope, Described: config.Scope, Follower: follow, Webhooks: webhooks,
+		DB: db, Books: books, Scope: scope, Described: config.Scope, Follower: follow, Webhooks: webhooks, Watchdog: watchdog,
 		Token: config.Token, Access: config.Access, Groups: config.Groups, Logins: config.Logins, Explorer: config.Explorer, Log: config.Log, Metrics: metrics,
 	})
 

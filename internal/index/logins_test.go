@@ -38,9 +38,11 @@ func TestAKeyReadsItsOwnAccountUntilItIsRevoked(t *testing.T) {
 			return &client.Index{URL: index.URL, HTTP: index.HTTP, Token: must(client.NewLogin(ctx, shop, url, time.Now().Add(time.Hour)))}
 		}
 		must(index.Payment(ctx, sale.ID, chain.Final))
-		_, refunds := index.Refunds(ctx, sale.ID, client.Query{})
-		_, rivalsRefunds := index.Refunds(client.ReadAs(ctx, rival), sale.ID, client.Query{})
-		must(index.Refunds(client.ReadAs(ctx, shop), sale.ID, client.Query{}))
+		for _, asker := range []context.Context{ctx, client.ReadAs(ctx, rival), client.ReadAs(ctx, shop)} {
+			if _, err := index.Refunds(asker, sale.ID, client.Query{}); err != nil {
+				return fmt.Errorf("whoever has the id is refused its refunds: %w", err)
+			}
+		}
 		if err := history(till); err != nil {
 			return err
 		}
@@ -49,7 +51,7 @@ func TestAKeyReadsItsOwnAccountUntilItIsRevoked(t *testing.T) {
 		_, hooked := showing(index.URL).CreateWebhook(ctx, api.WebhookEndpoint{URL: "https://example.com", Account: shop.Account()})
 		for who, err := range map[string]error{
 			"a stranger": history(), "a rival": history(rival), "a false key": history(client.OnBehalfOf(shop.Account(), rival)), "a revoked key": history(till),
-			"a login for a node": replayed, "a login that adds a webhook": hooked, "a stranger who lists refunds": refunds, "a rival who does": rivalsRefunds,
+			"a login for a node": replayed, "a login that adds a webhook": hooked,
 		} {
 			if !client.IsForbidden(err) {
 				return fmt.Errorf("%s is not refused: %w", who, err)

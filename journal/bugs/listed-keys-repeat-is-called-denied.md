@@ -9,7 +9,7 @@
 **Cause.** Such a key may not read its account, since it is often a payee's own. The commands took any refusal to read for the denial of a payment.
 
 **Fix.** A capture or release that the index will not speak of exits with 5, and asks for a token. Every refusal to read now says that such a key cannot.
-The key still needs a token for the index to refund, or to get that receipt. We did not open those routes to it: a refund must also learn which accounts the index holds, and a private one does not tell strangers.
+An index that is open to payers now shows a hold's steps and a payment's refunds to whoever has the id, so the repeat succeeds there. The key still needs a token to refund: a refund must also learn which accounts the index holds, and a private one does not tell strangers.
 
 **Cost.** None.
 

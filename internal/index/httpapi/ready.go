@@ -32,3 +32,13 @@ func (c *readiness) check(r *http.Request) (any, error) {
 	})
 	return answer, err
 }
+
+// stuckAfter is twice the longest timeout of a step. So a database or a node that is merely down fails only readiness, since no restart would help.
+const stuckAfter = 2 * time.Minute
+
+func (c *Config) checkLive(*http.Request) (any, error) {
+	if loop, found := c.Watchdog.Stuck(stuckAfter); found {
+		return nil, failure(api.IndexUnavailable, "the loop that %s has been stuck for over %v", loop, stuckAfter)
+	}
+	return "ok", nil
+}

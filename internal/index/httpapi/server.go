@@ -25,6 +25,7 @@ import (
 	"kestrel/internal/access"
 	"kestrel/internal/index/database"
 	"kestrel/internal/index/webhook"
+	"kestrel/internal/wait"
 )
 
 // Health is how well the index is following the chain.
@@ -78,6 +79,7 @@ type Config struct {
 	Described api.IndexScope
 	Follower  Follower
 	Webhooks  *webhook.Dispatcher
+	Watchdog  *wait.Watchdog
 	// Token is the operator's, for all accounts. Access, unless it is nil, lists the other holders, and keeps everybody else out.
 	Token    string
 	Access   *access.List
@@ -164,9 +166,9 @@ func routes(config Config) map[string]route {
 		"GET /v1/search":                      {ask(q.search), public | tenants},
 		"GET /v1/request":                     {ask(q.request), public | tenants | payers},
 		"GET /v1/payments/{id}":               {ask(q.payment), public | tenants | payers},
-		"GET /v1/payments/{id}/refunds":       {ask(q.refunds), public | tenants},
+		"GET /v1/payments/{id}/refunds":       {ask(q.refunds), public | tenants | payers},
 		"GET /v1/payments/{id}/tally":         {ask(q.tally), public | tenants},
-		"GET /v1/holds/{id}":                  {ask(q.hold), public | tenants},
+		"GET /v1/holds/{id}":                  {ask(q.hold), public | tenants | payers},
 		"GET /v1/accounts/{account}/payments": {ask(q.history), public | tenants},
 		"GET /v1/accounts/{account}/totals":   {ask(q.totals), public | tenants},
 		"GET /v1/accounts/{account}/balance":  {plain(q.balance), public | tenants},
@@ -194,7 +196,7 @@ func routes(config Config) map[string]route {
 
 		"GET /v1/openapi.json": {plain(func(*http.Request) (any, error) { return openAPI(), nil }), anyone},
 
-		"GET /livez":   {plain(func(*http.Request) (any, error) { return "ok", nil }), anyone},
+		"GET /livez":   {plain(config.checkLive), anyone},
 		"GET /readyz":  {plain((&readiness{Config: config}).check), anyone},
 		"OPTIONS /v1/": {http.HandlerFunc(preflight), anyone},
 		"/v1/":         {plain(noSuchPath), anyone},

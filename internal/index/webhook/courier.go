@@ -111,6 +111,7 @@ func (c *courier) run(ctx context.Context) {
 // fetch fills the queue, and returns how long it is until the next fetch, if nothing else asks for one.
 // If messages are queued already, it reads only those that may have to go before some of them.
 func (c *courier) fetch(ctx context.Context) time.Duration {
+	defer c.config.Watchdog.Begin(loopName)()
 	if c.mustWait() {
 		c.queue, c.partial = nil, false
 		return 2 * recordAfter // No alarm says when that is over.
@@ -152,6 +153,7 @@ func (c *courier) fetch(ctx context.Context) time.Duration {
 
 // launch starts as many requests as may be in flight. If a queued payment may have been revoked since it was fetched, it drops the queue instead.
 func (c *courier) launch(ctx context.Context) {
+	defer c.config.Watchdog.Begin(loopName)()
 	if len(c.queue) > 0 && (c.outlook(c.sender.endpoint.Level) != c.queuedIn || c.mustWait()) {
 		c.queue = nil
 		c.wake()

@@ -53,7 +53,12 @@ type Config struct {
 	Groups  *access.Groups
 	Log     *slog.Logger
 	Metrics prometheus.Registerer
+	// Watchdog, unless it is nil, is told of each step of the loops.
+	Watchdog *wait.Watchdog
 }
+
+// loopName is that of all those loops.
+const loopName = "sends webhooks"
 
 // A Dispatcher keeps a courier running for each endpoint. It is safe for concurrent use.
 type Dispatcher struct {
@@ -98,11 +103,12 @@ func (d *Dispatcher) Run(ctx context.Context) {
 	defer stopRecording()
 	defer d.running.Wait()
 	for ctx.Err() == nil {
-		rest := longestRest
+		rest, end := longestRest, d.config.Watchdog.Begin(loopName)
 		if err := d.matchEndpoints(ctx); err != nil {
 			d.config.Log.Debug("cannot read webhook endpoints", "error", err)
 			rest = databasePause
 		}
+		end()
 		select {
 		case <-d.changed:
 		case <-time.After(rest):

@@ -45,6 +45,7 @@ func (d *Dispatcher) runRecorder(ctx context.Context) {
 }
 
 func (d *Dispatcher) commit(ctx context.Context, first recording) {
+	defer d.config.Watchdog.Begin(loopName)()
 	group, attempts := []recording{first}, append([]database.Attempt{}, first.attempts...)
 	for waiting := true; waiting && len(attempts) < mostRecorded; {
 		select {
