@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"kestrel/chain"
@@ -12,6 +13,9 @@ import (
 
 // coarsestFileTime is the longest for which a file system gives the same time to two changes.
 const coarsestFileTime = 2 * time.Second
+
+// clockSlack is how far the clock of whoever dates an edit may be ahead.
+const clockSlack = time.Minute
 
 // A groupFile is what one group's file held when it was last read.
 type groupFile struct {
@@ -57,7 +61,7 @@ func (f groupFile) reread(name, path string) groupFile {
 		return f
 	}
 	group, err := parseGroup(name, text)
-	if err != nil || f.group != nil && f.group.Digest == group.Digest {
+	if err != nil || f.group != nil && f.group.Digest == group.Digest && slices.Equal(f.group.Stays, group.Stays) {
 		group = f.group
 	}
 	return groupFile{info: info, text: text, firstSeen: now, lastSeen: now, group: group, err: err}
@@ -67,15 +71,31 @@ func parseGroup(name string, text []byte) (*Group, error) {
 	if err := CheckGroupName(name); err != nil {
 		return nil, err
 	}
-	rows, err := table.Read(bytes.NewReader(text), table.Layout{})
+	rows, err := table.Read(bytes.NewReader(text), table.Layout{From: "member_since", Until: "member_until"})
 	if err != nil {
 		return nil, err
 	}
-	accounts := make([]chain.Address, len(rows))
-	for i, row := range rows {
-		if accounts[i] = row.Address; row.Address == (chain.Address{}) {
+	var members []chain.Address
+	var stays []Stay
+	latest := time.Now().Add(clockSlack)
+	for _, row := range rows {
+		switch {
+		case row.Address == chain.Address{}:
 			return nil, fmt.Errorf("line %d: the zero address is no account", row.Line)
+		case row.From.After(latest) || row.Until.After(latest):
+			return nil, fmt.Errorf("line %d: a time lies in the future: save an edit when it is to count", row.Line)
+		case row.Until.IsZero():
+			members = append(members, row.Address)
+		case row.Until.Before(row.From):
+			return nil, fmt.Errorf("line %d: member_until lies before member_since", row.Line)
+		}
+		if !row.From.IsZero() || !row.Until.IsZero() {
+			stays = append(stays, Stay{row.Address, row.From.UTC(), row.Until.UTC()})
 		}
 	}
-	return NewGroup(name, accounts), nil
+	// An account's present stay comes after its earlier ones.
+	slices.SortStableFunc(stays, func(a, b Stay) int { return a.Since.Compare(b.Since) })
+	group := NewGroup(name, members)
+	group.Stays = stays
+	return group, nil
 }

@@ -27,6 +27,14 @@ type Group struct {
 	Members []chain.Address
 	// Digest is the same for groups with the same members.
 	Digest chain.Hash
+	// Stays are the memberships that the file dates, also those that have ended.
+	Stays []Stay
+}
+
+// A Stay says when an account became a member, or ceased to be one, or both. A time is zero if it is not given.
+type Stay struct {
+	Account      chain.Address
+	Since, Until time.Time
 }
 
 // NewGroup returns the group of some accounts.

@@ -79,7 +79,7 @@ func TestKnownIssueARefundFromBeforeVersion5OfASkippedPaymentCountsAsAPayment(t 
 	})
 }
 
-func TestKnownIssueAGroupsEditCountsFromWhereAStoppedIndexLeftOff(t *testing.T) {
+func TestKnownIssueAnUndatedEditOfAGroupCountsFromWhereAStoppedIndexLeftOff(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		f := newFixture(t, "sqlite", memnet.New())
 		withAcme, write := f.acmesFile(1)

@@ -12,6 +12,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"golang.org/x/text/encoding/unicode"
@@ -27,6 +28,8 @@ type Layout struct {
 	Amount, Reference string
 	// Currency is the code, such as EUR, of the only currency that may be named beside an amount, or in a column "currency".
 	Currency string
+	// From and Until name columns of times, which a table may lack, and a row may leave empty.
+	From, Until string
 }
 
 // A Row is one entry of a table.
@@ -36,6 +39,8 @@ type Row struct {
 	Address   chain.Address
 	Amount    chain.Amount
 	Reference string
+	// From and Until are zero unless the row gives them.
+	From, Until time.Time
 	// unchecked says that the address has no checksum.
 	unchecked bool
 }
@@ -87,7 +92,9 @@ func Read(from io.Reader, layout Layout) ([]Row, error) {
 		} else if !tidy(cells) {
 			continue
 		}
-		err = row.fill(head, cells, amounts, len(rows))
+		if err = row.fill(head, cells, amounts, len(rows)); err == nil {
+			err = errors.Join(head.readTime(cells, layout.From, &row.From), head.readTime(cells, layout.Until, &row.Until))
+		}
 		if err != nil {
 			return nil, fmt.Errorf("line %d: %w", row.Line, err)
 		}
@@ -164,6 +171,7 @@ type header struct {
 	line      int
 	separator rune
 	width     int
+	names     []string
 	// columns has the place of each name that was asked for.
 	columns []int
 	// currencies has the places of the columns that name a row's currency.
@@ -211,7 +219,7 @@ func cellsOf(line string, separator rune) []string {
 }
 
 func newHeader(title []string, separator rune, cells, names []string) (*header, error) {
-	h := &header{line: len(title) + 1, separator: separator, width: len(cells)}
+	h := &header{line: len(title) + 1, separator: separator, width: len(cells), names: cells}
 	for _, name := range names {
 		column := slices.Index(cells, name)
 		if slices.Contains(cells[column+1:], name) {
@@ -230,6 +238,18 @@ func newHeader(title []string, separator rune, cells, names []string) (*header, 
 		}
 	}
 	return h, nil
+}
+
+// readTime takes only a time with its offset, since a day or a local time could be any zone's.
+func (h *header) readTime(cells []string, name string, into *time.Time) (err error) {
+	column := slices.Index(h.names, name)
+	if name == "" || column < 0 || cells[column] == "" {
+		return nil
+	}
+	if *into, err = time.Parse(time.RFC3339, strings.Replace(cells[column], " ", "T", 1)); err != nil {
+		return fmt.Errorf("%s: %.60q is not a time with its zone, such as 2027-01-31T17:30:00Z", name, cells[column])
+	}
+	return nil
 }
 
 // hidesRow reports whether a quoted cell spans lines, and would have an address in a cell of its own without its quotes.

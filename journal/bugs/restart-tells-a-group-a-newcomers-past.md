@@ -15,6 +15,9 @@ So any rule is wrong in one of the two. Going by the file's time would, in the s
 Doing so only for a single changed line does not help, since the other save may have changed nothing. After a restore it would leak days of a leaver's sales.
 The present rule tells a group nothing that it may not read, since its past is that of its present members. A cure needs dates in the file itself.
 
+**Fix, for a file with dates.** The columns `member_since` and `member_until` become edits, which the writer plays through like those that it has seen. They have long names because other columns have always been ignored, and a file may well have a `since` that means something else.
+A time in the future is refused, since it would need a timer at every node that reads the file. Dates cannot be required, since existing files must keep working. So the issue stays open for a file without them.
+
 **Cost.** With `--groups`, one more look at their folder for each answer from a node, and one look into a map, nearly always empty, for each party of a payment. Schema 10 has one more table.
 
-**Tests.** `TestAnIndexThatIsBehindAppliesAGroupsEditWhereTheChainThenWas`, `TestAnIndexThatIsCutOffAppliesEachOfAGroupsEditsWhereTheChainThenWas`, `TestARestartOfAnIndexThatIsBehindLosesNoLeaversWebhook`, and `TestKnownIssueAGroupsEditCountsFromWhereAStoppedIndexLeftOff`.
+**Tests.** `TestAnIndexThatIsBehindAppliesAGroupsEditWhereTheChainThenWas`, `TestAnIndexThatIsCutOffAppliesEachOfAGroupsEditsWhereTheChainThenWas`, `TestARestartOfAnIndexThatIsBehindLosesNoLeaversWebhook`, `TestADatedEditCountsFromItsDateAlthoughTheIndexWasStopped`, and `TestKnownIssueAnUndatedEditOfAGroupCountsFromWhereAStoppedIndexLeftOff`.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/access"
 )
@@ -62,6 +63,32 @@ func (l *memberList) replay(ctx context.Context, db *DB, tx transaction, edits [
 	}
 	return db.execEach(ctx, tx, `INSERT INTO joined (name, account, after_seq, after_ms) VALUES ($1, $2, $3, $4)
 		ON CONFLICT (name, account) DO UPDATE SET after_seq = excluded.after_seq, after_ms = excluded.after_ms`, rows)
+}
+
+// unseenEdits returns the edits that the file dates, and that concern payments to come. It leaves alone an account whose edits the list has.
+func (l *memberList) unseenEdits(group *access.Group, p *Progress) (edits []edit) {
+	settled, left := map[chain.Address]bool{}, map[chain.Address]bool{}
+	for s := range l.departed {
+		settled[s.account] = true
+	}
+	before := func(t time.Time) Moment { return MomentAt(api.Timestamp(max(t.UnixMilli()-1, 0))) }
+	for _, s := range group.Stays {
+		switch _, known := l.joined[s.Account]; {
+		case settled[s.Account]:
+		case s.Until.IsZero():
+			if !known || left[s.Account] {
+				edits = append(edits, edit{s.Account, joins, before(s.Since)})
+			}
+		case !p.hasPassed(before(s.Until)):
+			edits, left[s.Account] = append(edits, edit{s.Account, joins, before(s.Since)}, edit{s.Account, leaves, before(s.Until)}), true
+		}
+	}
+	for account := range left {
+		if group.Has(account) { // It is back, although its line may not say since when.
+			edits = append(edits, edit{account, joins, Moment{p.Locked, p.Time}})
+		}
+	}
+	return edits
 }
 
 func (l *memberList) saveDepartures(ctx context.Context, db *DB, tx transaction) error {
@@ -178,7 +205,7 @@ func (a *audience) followGroups(ctx context.Context, tx transaction, before *aud
 	return err
 }
 
-// followGroup counts an edit that no running index has seen from where the database has got.
+// followGroup counts an edit that no running index has seen from its date in the file, or else from where the database has got.
 func (a *audience) followGroup(ctx context.Context, tx transaction, before *audience, name string, p *Progress) (list *memberList, err error) {
 	if list = before.lists[name]; list == nil || len(list.joined) == 0 {
 		if list, err = loadMemberList(ctx, tx, name); err != nil {
@@ -191,6 +218,11 @@ func (a *audience) followGroup(ctx context.Context, tx transaction, before *audi
 	}
 	if err := list.replay(ctx, a.db, tx, a.edits[name], now, p); err != nil {
 		return nil, err
+	}
+	if group, _ := a.groups.Find(name); group != nil {
+		if err := list.replay(ctx, a.db, tx, list.unseenEdits(group, p), now, p); err != nil {
+			return nil, err
+		}
 	}
 	return list, list.follow(ctx, a.db, tx, a.groups, now)
 }
