@@ -18,6 +18,8 @@ const (
 	WebhookUnfrozen = "account.unfrozen" // one of its cases was closed
 	// WebhookPartReceived says that the account got a part of a payment to another payee, such as a fee.
 	WebhookPartReceived = "payment.part_received"
+	// WebhookRecheck tells an endpoint for provisional payments that the index may have forgotten what it has announced.
+	WebhookRecheck = "provisional.recheck"
 )
 
 // A Webhook is the body of a request to an endpoint.
@@ -29,10 +31,17 @@ type Webhook struct {
 	Sequence uint64
 	// Account is the member that the message is for, if the endpoint is a group's.
 	Account chain.Address
-	// Revocation is set if the type is WebhookRevoked, Request if it is about a request, and otherwise Payment is. JSON has each as the member "data".
+	// Revocation is set if the type is WebhookRevoked, Recheck if it is WebhookRecheck, Request if it is about a request, and otherwise Payment is. JSON has each as the member "data".
 	Payment    *IndexedPayment
 	Revocation *Revocation
+	Recheck    *Recheck
 	Request    *RequestEnd
+}
+
+// A Recheck says that no revocation may come for a provisional payment that was announced earlier, and has a time of Since or later.
+// Ask the index about each such payment.
+type Recheck struct {
+	Since Timestamp `json:"since"`
 }
 
 // A Revocation takes a payment back. It has none of the payment's terms, and an id of its
@@ -44,11 +53,13 @@ type Revocation struct {
 	Lost bool `json:"lost,omitzero"`
 }
 
-// PaymentID returns the id of the payment that the webhook announces or takes back. A request that has expired has only its own.
+// PaymentID returns the id of the payment that the webhook announces or takes back. A request that has expired has only its own, and a Recheck has none.
 func (w *Webhook) PaymentID() chain.ID {
 	switch {
 	case w.Revocation != nil:
 		return w.Revocation.PaymentID
+	case w.Recheck != nil:
+		return chain.ID{}
 	case w.Request != nil && w.Request.Payment != nil:
 		return w.Request.Payment.ID
 	case w.Request != nil:
@@ -71,6 +82,8 @@ func (w Webhook) MarshalJSON() ([]byte, error) {
 	body := webhookBody[any]{w.Type, w.Timestamp, w.Sequence, w.Account, w.Payment}
 	if w.Revocation != nil {
 		body.Data = w.Revocation
+	} else if w.Recheck != nil {
+		body.Data = w.Recheck
 	} else if w.Request != nil {
 		body.Data = w.Request
 	}
@@ -88,6 +101,9 @@ func (w *Webhook) UnmarshalJSON(text []byte) error {
 	case WebhookRequestPaid, WebhookRequestExpired:
 		w.Request = new(RequestEnd)
 		return json.Unmarshal(body.Data, w.Request)
+	case WebhookRecheck:
+		w.Recheck = new(Recheck)
+		return json.Unmarshal(body.Data, w.Recheck)
 	case WebhookRevoked:
 		w.Revocation = new(Revocation)
 		return json.Unmarshal(body.Data, w.Revocation)

@@ -14,12 +14,11 @@ import (
 	"kestrel/chain"
 	"kestrel/internal/access"
 	"kestrel/internal/index"
-	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/lab/memnet"
 )
 
 // lastWordsAfterARestore announces three provisional payments after a backup, and restores that. The first then stands, the second
-// is revoked, and the third is revoked and comes again. It returns what the shop hears last of each.
+// is revoked, and the third is revoked and comes again. It returns what the shop hears last of each, or "recheck" if it is told to ask.
 func (f *fixture) lastWordsAfterARestore(meanwhile func(*service) (stopped bool)) string {
 	f.node.Finalize()
 	s, shop, backup := f.start().catchUp(), f.newReceiver(), filepath.Join(f.t.TempDir(), "backup.db")
@@ -36,8 +35,17 @@ func (f *fixture) lastWordsAfterARestore(meanwhile func(*service) (stopped bool)
 		s = f.start()
 	}
 	last := map[chain.ID]string{}
-	for _, m := range s.heardInOrder(shop, 7) {
-		last[m.PaymentID()] = strings.TrimPrefix(m.Type, "payment.")
+	times := map[chain.ID]time.Time{}
+	for _, m := range s.heardInOrder(shop, 8) {
+		if m.Recheck == nil {
+			last[m.PaymentID()], times[m.PaymentID()] = strings.TrimPrefix(m.Type, "payment."), m.Timestamp
+			continue
+		}
+		for id, at := range times {
+			if !at.Before(m.Recheck.Since.Time()) {
+				last[id] = "recheck"
+			}
+		}
 	}
 	return last[f.ID(sales[0])] + " " + last[f.ID(sales[1])] + " " + last[f.ID(sales[2])]
 }
@@ -67,14 +75,16 @@ func TestARestoreUnderAnotherNameLosesNoRevocation(t *testing.T) {
 	})
 }
 
-func TestKnownIssueARestoreOnAnotherHostLosesARevocation(t *testing.T) {
+func TestARestoreOnAnotherHostHasTheShopRecheckWhatItWasSent(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		f := newFixture(t, "sqlite", memnet.New())
 		got := f.lastWordsAfterARestore(func(s *service) bool {
 			f.conflictFile = filepath.Join(t.TempDir(), "conflict")
 			return s.stop() == nil
 		})
-		knownissue.Expect(t, "the revoked payment stays received", got == "received received received")
+		if got != "received recheck received" {
+			t.Errorf("the last words are %s", got)
+		}
 	})
 }
 

@@ -138,7 +138,7 @@ func priorityOf(amount chain.Amount) int64 { return int64(len(strconv.FormatUint
 // So does the expiry of a hold with other figures, after a successor has left out a capture.
 func messageID(endpoint string, message *api.Webhook) string {
 	name := fmt.Sprint(endpoint, " ", message.Type, " ", message.PaymentID())
-	if message.Revocation != nil || message.Payment != nil && message.Payment.Level == chain.Provisional {
+	if message.Revocation != nil || message.Recheck != nil || message.Payment != nil && message.Payment.Level == chain.Provisional {
 		name += fmt.Sprint(" ", message.Sequence)
 	}
 	if message.Type == api.WebhookHoldExpired && message.Payment.Hold.Captured != 0 {

@@ -60,7 +60,10 @@ func (db *DB) NewWriter(ctx context.Context, chainID chain.Hash, scope Scope) (*
 	if w.progress.ChainID != chainID {
 		return nil, fmt.Errorf("%w: it holds chain %v, and the nodes serve %v", ErrIncompatible, w.progress.ChainID, chainID)
 	}
-	return w, w.progress.checkScope(scope)
+	if err := w.progress.checkScope(scope); err != nil {
+		return nil, err
+	}
+	return w, w.askForRechecks(ctx)
 }
 
 // CheckScope refuses a database that was filled for other accounts, since its answers about these would be incomplete.

@@ -241,6 +241,8 @@ export type Webhook = {
   | { type: "key.authorized" | "key.revoked" | "guardian.changed"; data: IndexedPayment }
   | { type: "account.stopped" | "account.resumed" | "recovery.started" | "recovery.cancelled"; data: IndexedPayment }
   | { type: "payment.revoked"; data: WebhookRevocation }
+  /** Ask the index about each provisional payment that was announced earlier, and has this time or a later one. */
+  | { type: "provisional.recheck"; data: { since: number } }
   | { type: "request.paid"; data: RequestEnd & { payment: IndexedPayment } }
   | { type: "request.expired"; data: RequestEnd }
 );
