@@ -41,7 +41,9 @@ type Webhook struct {
 // A Recheck says that no revocation may come for a provisional payment that was announced earlier, and has a time of Since or later.
 // Ask the index about each such payment.
 type Recheck struct {
-	Since Timestamp `json:"since"`
+	// ID is its own, as all data has one.
+	ID    chain.Hash `json:"id"`
+	Since Timestamp  `json:"since"`
 }
 
 // A Revocation takes a payment back. It has none of the payment's terms, and an id of its

@@ -116,6 +116,8 @@ func (o *outbox) add(to recipient, seq uint64, message api.Webhook, priority int
 	id, payment := messageID(to.endpoint, &message), message.PaymentID()
 	if message.Revocation != nil {
 		message.Revocation.ID = id
+	} else if message.Recheck != nil {
+		message.Recheck.ID = sha256.Sum256([]byte(id))
 	}
 	body, _ := json.Marshal(&message) // It came from JSON, so it can be encoded.
 	o.rows = append(o.rows, []any{

@@ -242,7 +242,7 @@ export type Webhook = {
   | { type: "account.stopped" | "account.resumed" | "recovery.started" | "recovery.cancelled"; data: IndexedPayment }
   | { type: "payment.revoked"; data: WebhookRevocation }
   /** Ask the index about each provisional payment that was announced earlier, and has this time or a later one. */
-  | { type: "provisional.recheck"; data: { since: number } }
+  | { type: "provisional.recheck"; data: { id: Hex; since: number } }
   | { type: "request.paid"; data: RequestEnd & { payment: IndexedPayment } }
   | { type: "request.expired"; data: RequestEnd }
 );
