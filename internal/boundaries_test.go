@@ -39,7 +39,7 @@ var layers = map[string][]string{
 	"internal/verdict":     {"chain"},
 	"internal/clienttrace": {"chain", "api"},
 	"internal/transport":   {"chain", "internal/wait", "internal/limit", "internal/dial"},
-	"client":               {"chain", "api", "internal/wait", "internal/redact", "internal/retry", "internal/verdict", "internal/clienttrace", "internal/transport", "internal/state/keyfile"},
+	"client":               {"chain", "api", "internal/wait", "internal/redact", "internal/retry", "internal/verdict", "internal/clienttrace", "internal/transport", "internal/dial", "internal/state/keyfile"},
 	"internal/admin":       {"chain", "api", "client"},
 	"internal/node":        {"chain", "api", "internal/apischema", "internal/state", "internal/protocol", "internal/wait", "internal/limit", "internal/redact", "internal/access", "internal/suspend", "internal/version", "internal/transport", "client", "internal/dial"},
 	"internal/index":       {"chain", "api", "internal/apischema", "internal/wait", "internal/limit", "internal/redact", "internal/access", "internal/suspend", "internal/version", "internal/retry", "client", "internal/dial"},
