@@ -29,7 +29,16 @@ type Request struct {
 	Parts PartList `json:"parts,omitzero"`
 	// HoldSeconds, unless it is zero, asks for a hold that lasts so long beyond its purchase's expiry.
 	HoldSeconds uint32 `json:"hold_seconds,omitzero"`
+
+	// SavedID lets a request that a library has saved with its id be passed on as it is.
+	SavedID Skipped `json:"request_id,omitzero"`
 }
+
+// Skipped stands for a hash in JSON that is read, but not kept.
+type Skipped struct{}
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (*Skipped) UnmarshalText(text []byte) error { return new(Hash).UnmarshalText(text) }
 
 const (
 	// MaxRequestLifetime is the longest that a request can stay open.

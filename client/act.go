@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -107,7 +108,7 @@ func (c *Client) submit(ctx context.Context, act *chain.Act, level chain.Level) 
 		receipt, err := s.attempt(ctx)
 		if decided := err == nil || s.decided(err); decided && level == chain.Sealed {
 			return s.seal(ctx, receipt, err)
-		} else if decided {
+		} else if decided || errors.Is(err, ErrUnproven) {
 			return receipt, err
 		}
 		if err := s.recover(ctx, err); err != nil && s.used {
@@ -169,11 +170,13 @@ type submission struct {
 	accepted        []acceptedSend
 	attempts, early int
 	// tookEffect has the nodes that say so without a receipt.
-	tookEffect testimony
+	tookEffect quorum
 	// used says that some node has reported it used.
 	used bool
 	// grounds is the final receipt of whichever act has used the version, once that is proven.
 	grounds *Receipt
+	// provenAt signs the root of the latest state that is proven.
+	provenAt chain.Position
 }
 
 type acceptedSend struct {
@@ -250,8 +253,9 @@ func (s *submission) fate(ctx context.Context, l *link) (Receipt, error) {
 		err = s.nodes.followUp(ctx, l, 0, api.MethodAct, question, &answer)
 	}
 	if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Code == api.CodePruned {
-		// The state still knows each subject's latest act. That is only a node's word, so it takes two, and cannot justify another act.
-		if state, err := s.client.stateFor(ctx, l, s.act.Change); err == nil && errors.Is(state.CheckVersion(s.act), chain.ErrActRepeated) && s.tookEffect.confirmedBy(s.nodes, l.node) {
+		// The state still knows each subject's latest act.
+		state, proven, err := s.stateAfter(ctx, l, 0)
+		if err == nil && errors.Is(state.CheckVersion(s.act), chain.ErrActRepeated) && (proven || s.tookEffect.hear(s.nodes, l.node, ErrUnproven) == nil) {
 			return Receipt{}, chain.ErrActRepeated
 		}
 	}
@@ -266,14 +270,12 @@ func (s *submission) recall(ctx context.Context, l *link) (Receipt, error) {
 	if !chain.IsInherited(s.act.Change.Subject()) {
 		return s.askParent(ctx)
 	}
-	switch state, err := s.client.stateFor(ctx, l, s.act.Change); {
+	switch state, proven, err := s.stateAfter(ctx, l, 0); {
 	case err != nil:
 		return Receipt{}, err
 	case state.Version(s.act.Change.Subject()) > s.act.Version:
-	case s.confirmUnused(l):
-		return Receipt{}, fmt.Errorf("the act is %w", ErrLost)
 	default:
-		return Receipt{}, errors.New("one node says that the act is lost")
+		return Receipt{}, cmp.Or(s.confirmUnused(l, proven), fmt.Errorf("the act is %w", ErrLost))
 	}
 	if _, err := s.fate(ctx, l); !hasCode(err, api.CodePruned) {
 		return Receipt{}, err
@@ -290,7 +292,6 @@ func (s *submission) askParent(ctx context.Context) (Receipt, error) {
 }
 
 // doubtLateness checks a lane's claim that the deadline has passed, because an earlier send may still be on its way into a block.
-// A certificate can show that the time is up, but not that the version is unused. So, as with a purchase, it takes two such answers.
 func (s *submission) doubtLateness(ctx context.Context, l *link) (Receipt, error) {
 	var latest api.Block
 	if err := s.nodes.followUp(ctx, l, 0, api.MethodBlock, api.BlockParams{}, &latest); err != nil {
@@ -300,20 +301,30 @@ func (s *submission) doubtLateness(ctx context.Context, l *link) (Receipt, error
 		return Receipt{}, err
 	}
 	s.nodes.known.sawProven(chain.Final, latest.Anchor.Headers[0].Seq)
-	switch state, err := s.client.stateFor(ctx, l, s.act.Change); {
+	state, proven, err := s.stateAfter(ctx, l, s.act.Deadline)
+	switch {
 	case err != nil:
 		return Receipt{}, err
 	case errors.Is(state.CheckVersion(s.act), chain.ErrActVersionUsed):
 		return s.fate(ctx, l)
-	case s.confirmUnused(l):
-		return Receipt{}, fmt.Errorf("%w, so it never took effect and never will", chain.ErrActLate)
 	}
-	return Receipt{}, errors.New("one node says that the act's deadline passed before it executed")
+	return Receipt{}, cmp.Or(s.confirmUnused(l, proven), fmt.Errorf("%w, so it never took effect and never will", chain.ErrActLate))
 }
 
-// confirmUnused notes a node's report that the version is unused, and says whether to believe it now. No node may have said otherwise.
-func (s *submission) confirmUnused(l *link) bool {
-	return s.absence.confirmedBy(s.nodes, l.node) && !s.used
+// confirmUnused notes a node's report that the version is unused, and returns nil if that is to be believed.
+// Without a proof, no node may have said otherwise.
+func (s *submission) confirmUnused(l *link, proven bool) error {
+	if proven {
+		return nil
+	}
+	err := s.absence.hear(s.nodes, l.node, ErrUnproven)
+	if err == nil && s.used {
+		err = errors.New("another says that it has")
+	}
+	if err != nil {
+		return fmt.Errorf("a node says that the act has not executed and never will: %w", err)
+	}
+	return nil
 }
 
 // conclude reads the act's fate from the receipt of whichever act used its version.

@@ -86,7 +86,7 @@ func TestANewDraftIsNotSafeIfTheActsReplacementTookEffect(t *testing.T) {
 // A lane goes by its own clock, and an earlier send may be about to execute in another.
 func TestAnActIsLateOnlyOnceAFinalBlockIsPastItsDeadline(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
-		f := start(t, 1)
+		f := startIn(t, chain.LatestProtocol, 1)
 		sign := f.startIssuing()
 		executed := sign()
 		f.refuseActs(api.CodeActTooLate)
@@ -99,6 +99,7 @@ func TestAnActIsLateOnlyOnceAFinalBlockIsPastItsDeadline(t *testing.T) {
 		unsent := sign()
 		f.Slot = unsent.Deadline.LastSlot()
 		f.Nodes[0].Finalize()
+		keepFinalizing(t, f.Nodes[0])
 		_, err = f.Submit(f.ctx, executed)
 		equal(t, errors.Is(err, chain.ErrActRepeated), true)
 		_, err = f.Submit(f.ctx, unsent)

@@ -117,7 +117,7 @@ var questions = map[string]question{
 	api.MethodSend:                   payAnew,
 	api.MethodPayment:                awaitFinal,
 	api.MethodPayment + " expired":   awaitExpired,
-	api.MethodBlock:                  awaitExpired,
+	api.MethodAbsence:                awaitExpired,
 	api.MethodSubscribe:              followAPayment,
 	events:                           followAPayment,
 	api.MethodPayment + " declined": func(ctx context.Context, m *market) any {

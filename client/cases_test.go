@@ -148,6 +148,8 @@ func outcomeOf(_ client.Receipt, err error) string {
 		return refusal.Data.Reason
 	} else if errors.Is(err, client.ErrExpired) {
 		return "expired"
+	} else if errors.Is(err, client.ErrUnproven) {
+		return "unproven"
 	} else if err != nil {
 		return err.Error()
 	}

@@ -58,6 +58,9 @@ type Config struct {
 	OnFollow func(url string, err error)
 	// NoHedging makes Pay and Track send a purchase again only after a failure, and never because a node is slow.
 	NoHedging bool
+	// HasIndex says that the caller asks an index about what the nodes have pruned. A call then ends
+	// with [api.CodePruned] once the nodes in reach have said so, and does not wait for one that is down.
+	HasIndex bool
 
 	// ofParent says that the nodes may be on any side of a fork, so that the epochs of one must not be held against another.
 	ofParent bool

@@ -109,12 +109,13 @@ func TestWithoutACurrentNodeTheTimeRunsOnTheMonotonicClock(t *testing.T) {
 // A virtual machine that is paused has both its clocks stopped, so only the chain can tell it.
 func TestAPurchaseThatExpiredDuringAnUnnoticedSleepEndsAndSetsTheClock(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
-		f := start(t, 1)
+		f := startIn(t, chain.LatestProtocol, 1)
 		f.passTime(0, 0)
 		f.connectDevice()
 		purchase, err := f.Prepare(client.Order{Payer: f.Address(0), Payee: chain.Address{1}, Amount: 1})
 		must(t, err)
 		f.passTime(0, time.Hour)
+		keepFinalizing(f.t, f.Nodes[0])
 		_, err = f.pay(purchase, chain.Final)
 		equal(t, errors.Is(err, client.ErrExpired), true)
 		f.wantFullLifetime(f.Slot)

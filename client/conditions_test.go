@@ -267,7 +267,7 @@ func (c *call) wantIn(befalls condition, level chain.Level) string {
 		return "pruned"
 	case (befalls == private || befalls == privateOld) && c.traits == needsStateProof|takesNoLevel:
 		return "forbidden"
-	case befalls == unsealed && level == chain.Sealed && c.traits&ofThePast == 0:
+	case befalls == unsealed && level == chain.Sealed && (c.traits&ofThePast == 0 || c.want == "expired"): // The nodes have kept no root that is sealed.
 		return "not sealed"
 	}
 	return c.want

@@ -1,5 +1,8 @@
 package client
 
+// A dry run and the refusal of a payout send nothing, so they cannot ask the ledger, and the absence of a record has no proof.
+// They compare nodes instead. No call says on these grounds that a purchase is paid, or safe to pay afresh.
+
 import (
 	"cmp"
 	"context"

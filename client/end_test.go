@@ -37,7 +37,7 @@ func onDisasterWith(t *testing.T, limits rpc.Limits, test func(*testing.T, *disa
 	memnet.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 		defer cancel()
-		d := &disaster{Cluster: rpctest.StartOn(memnet.New(), 2, limits), t: t, ctx: ctx}
+		d := &disaster{Cluster: rpctest.StartIn(chain.LatestProtocol, memnet.New(), 2, limits), t: t, ctx: ctx}
 		t.Cleanup(d.Close)
 		d.losing, d.chosen, d.kept, d.lost, d.declined = d.Nodes[0], d.Nodes[1], d.purchase(5), d.purchase(7), d.purchase(1<<60)
 		d.losing.Finalize(d.lost.Purchase)
@@ -49,7 +49,7 @@ func onDisasterWith(t *testing.T, limits rpc.Limits, test func(*testing.T, *disa
 
 func (d *disaster) purchase(amount chain.Amount) client.Purchase {
 	purchase := client.Purchase{ChainID: d.Network.Network.ID, Purchase: d.Purchase(0, 1, amount)}
-	purchase.Salt = chain.Salt{1}
+	purchase.Salt = chain.Salt([]byte(chain.RequestMark + "salty"))
 	return purchase
 }
 
@@ -323,6 +323,7 @@ func TestPurchasesGetTheirAnswersInASuccessorThatBeginsAtOnce(t *testing.T) {
 		for range 30 {
 			middle.Nodes[0].Finalize()
 		}
+		stop := keepFinalizing(t, middle.Nodes[0])
 		c, err := d.connect(d.chosen.URL).Adopt(d.ctx, own.ChainID, middle.URLs()...)
 		must(t, err)
 		defer c.Close()
@@ -340,6 +341,7 @@ func TestPurchasesGetTheirAnswersInASuccessorThatBeginsAtOnce(t *testing.T) {
 		if refusal, ok := errors.AsType[*api.Error](err); !ok || refusal.Code != api.CodeExpired {
 			t.Errorf("a late send gives %v", err)
 		}
+		stop()
 		d.Cluster, d.chosen = middle, middle.Nodes[0]
 		expect(d.adopt(c))
 	})
@@ -356,6 +358,7 @@ func TestAnActOfTheEndedChainIsKeptLostOrReplaced(t *testing.T) {
 		next := d.Successor(d.chosen.Node)
 		defer next.Close()
 		next.Nodes[0].Finalize()
+		stop := keepFinalizing(t, next.Nodes[0])
 		c, err := d.connect(d.URLs()...).Adopt(d.ctx, next.Network.Network.ID, next.URLs()...)
 		must(t, err)
 		defer c.Close()
@@ -364,7 +367,9 @@ func TestAnActOfTheEndedChainIsKeptLostOrReplaced(t *testing.T) {
 				t.Errorf("act %d gives %v", i, err)
 			}
 		}
+		stop()
 		next.Nodes[0].FinalizeActs(next.Act(2, acts[2].Change))
+		keepFinalizing(t, next.Nodes[0])
 		if _, err := c.Submit(d.ctx, acts[2]); !errors.Is(err, chain.ErrActSuperseded) || client.SafeToDraftAfresh(err) {
 			t.Errorf("once it has been made afresh, it gives %v", err)
 		}

@@ -20,6 +20,8 @@ func proofIn(answer any) *chain.Anchor {
 		return &a.Proof.Anchor
 	} else if a, ok := answer.(*api.Records); ok && a.Proof != nil {
 		return &a.Proof.Anchor
+	} else if a, ok := answer.(*api.Absence); ok && !a.Proof.OfEnd() {
+		return &a.Proof.Anchor
 	}
 	return nil
 }

@@ -18,9 +18,6 @@ func ConnectWithClocks(ctx context.Context, config Config, read func() (time.Tim
 // WaitOutRate is that of a connection which stays open.
 var WaitOutRate = (&link{Conn: new(Conn)}).waitOutRate
 
-// ReplayRequest is AwaitRequest at nodes of the previous release.
-var ReplayRequest = (*Client).replayRequest
-
 // PayRefund is the step in which Refund pays.
 func (c *Client) PayRefund(ctx context.Context, key Signer, refund Purchase, level chain.Level) (Receipt, error) {
 	return c.paying(key, refund).reach(ctx, level)

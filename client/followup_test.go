@@ -20,7 +20,7 @@ func atModestRates(t *testing.T, test func(t *testing.T, f *fixture, modest *cli
 		memnet.Run(t, fmt.Sprint(rate), func(t *testing.T) {
 			f := startWithABlock(t)
 			url := f.Serve(f.Nodes[0].Node, rpc.Limits{SourceRate: rate}).URL
-			modest, err := client.Connect(f.ctx, client.Config{DialContext: f.DialContext, URLs: []string{url}})
+			modest, err := client.Connect(f.ctx, client.Config{DialContext: f.DialContext, URLs: []string{url, f.Serve(f.Nodes[0].Node, rpc.Limits{SourceRate: rate}).URL}})
 			must(t, err)
 			defer modest.Close()
 			test(t, f, modest)

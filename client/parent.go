@@ -103,13 +103,13 @@ func sideOf(ctx context.Context, nodes *pool, l *link, until chain.Epoch) (*chai
 }
 
 // Receipt returns the proven receipt of one of the ended chain's purchases. The error is [ErrLost], a *DeclinedError or an *UndecidedError.
-// That a purchase is lost has no proof, so it takes the word of two nodes, unless only one answers.
+// That a purchase is lost is proven, unless the chain ended before version 5 of the protocol: see [ErrUnproven].
 func (p *Parent) Receipt(ctx context.Context, id chain.ID) (Receipt, error) {
 	if !p.mayHave(id.Expiry()) {
 		return Receipt{}, ErrLost
 	}
 	question := api.PaymentParams{ID: id, Proof: true, AfterEnd: true, IgnoreParents: true}
-	receipt, err := p.lookUp(ctx, api.MethodPayment, question, func(answer *api.Payment) bool { return answer.ID == id })
+	receipt, err := p.lookUp(ctx, absentee{id: id}, api.MethodPayment, question, func(answer *api.Payment) bool { return answer.ID == id })
 	switch {
 	case receipt.Outcome == chain.Declined:
 		return Receipt{}, &DeclinedError{Receipt: receipt}
@@ -119,31 +119,39 @@ func (p *Parent) Receipt(ctx context.Context, id chain.ID) (Receipt, error) {
 	return Receipt{}, &UndecidedError{ID: id, Cause: err}
 }
 
-// lookUp asks until a node proves a kept receipt, or else gives ErrLost if enough deny one. It ignores answers that do not fit the question.
-func (p *Parent) lookUp(ctx context.Context, method string, question any, fits func(*api.Payment) bool) (receipt Receipt, err error) {
-	denials, doubtful := 0, false
+// lookUp asks until a node proves a kept receipt, or the loss, which gives ErrLost. It ignores answers that do not fit the question.
+func (p *Parent) lookUp(ctx context.Context, sought absentee, method string, question any, fits func(*api.Payment) bool) (receipt Receipt, err error) {
+	var denials quorum
+	doubtful := false
 	err = p.eachNode(ctx, func(nodes *pool, l *link) (err error) {
 		var answer api.Payment
-		if err := nodes.followUp(ctx, l, briefly, method, question, &answer); err != nil {
+		switch err := nodes.followUp(ctx, l, briefly, method, question, &answer); {
+		case err != nil:
 			return err
-		}
-		if !fits(&answer) {
+		case !fits(&answer):
 			return fmt.Errorf("%w: it is for another payment", chain.ErrProof)
-		}
-		if answer.State == api.StateExpired {
-			if denials++; denials < 2 || doubtful {
-				return errSuspected
-			}
-			return nil
+		case answer.State == api.StateExpired && p.canProve(sought):
+			_, err := sought.prove(ctx, nodes, l)
+			return err
+		case answer.State == api.StateExpired && doubtful:
+			return errUnconfirmed
+		case answer.State == api.StateExpired:
+			return denials.hear(nodes, l.node, errUnprovenExpiry)
 		}
 		receipt, err = p.checkKept(ctx, nodes, l, &answer)
 		doubtful = doubtful || errors.Is(err, errNoPath)
 		return err
 	})
-	if receipt.Level == 0 && denials > 0 && !doubtful {
-		err = cmp.Or(ctx.Err(), ErrLost)
+	if err == nil && receipt.Level == 0 {
+		err = ErrLost
+	} else if err != nil && len(denials.said) == 1 {
+		err = errors.Join(errUnprovenExpiry, err)
 	}
 	return receipt, err
+}
+
+func (p *Parent) canProve(a absentee) bool {
+	return a.isProvable(cmp.Or(p.successor.Parent.Closed.From, chain.Never), p.Base.Slot.Second()+chain.EndMargin)
 }
 
 var errNoPath = errors.New("no node shows whether its receipt is kept")
@@ -203,7 +211,7 @@ func (p *Parent) actInOpenBlock(ctx context.Context, params api.ActParams) (Rece
 		for i := range event.Receipts {
 			if r := &event.Receipts[i]; r.Act != nil && r.Outcome.Settles() && r.Act.Version == params.Version && r.Act.Change.Subject() == params.Subject {
 				question := api.PaymentParams{ID: r.ID, Proof: true, AfterEnd: true, IgnoreParents: true}
-				return p.lookUp(ctx, api.MethodPayment, question, func(answer *api.Payment) bool { return answer.ID == r.ID && answer.Receipt != nil })
+				return p.lookUp(ctx, absentee{id: r.ID}, api.MethodPayment, question, func(answer *api.Payment) bool { return answer.ID == r.ID && answer.Receipt != nil })
 			}
 		}
 	}
@@ -232,7 +240,7 @@ func (p *Parent) paymentOf(ctx context.Context, request chain.Request) (Receipt,
 		return Receipt{}, errRequestLost
 	}
 	question := api.RequestParams{Request: request, TimeoutMS: int(briefly.Milliseconds()), Proof: true, AfterEnd: true}
-	receipt, err := p.lookUp(ctx, api.MethodRequest, question, func(answer *api.Payment) bool {
+	receipt, err := p.lookUp(ctx, absentee{request: &request}, api.MethodRequest, question, func(answer *api.Payment) bool {
 		return answer.Receipt == nil || request.PaidBy(&answer.Receipt.Receipt)
 	})
 	if errors.Is(err, ErrLost) {

@@ -174,7 +174,7 @@ func TestOnlyAFinalNoMakesItSafeToPayAfresh(t *testing.T) {
 
 func TestAPurchaseThatNeverGetsInExpires(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
-		f := start(t, 1)
+		f := startIn(t, chain.LatestProtocol, 1)
 		f.Nodes[0].Intercept(rpctest.Lose)
 		f.Run()
 		_, err := f.pay(f.prepare(1, time.Second), chain.Provisional)
@@ -199,9 +199,9 @@ func TestOneNodeCannotPassAPaidPurchaseOffAsExpired(t *testing.T) {
 	})
 }
 
-func TestASealedExpiryTakesTwoNodesThatEachShowASealPastIt(t *testing.T) {
+func TestInVersion4ASealedExpiryTakesTwoNodesThatEachShowASealPastIt(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
-		f := startIn(t, chain.LatestProtocol, 2)
+		f := startIn(t, 4, 2)
 		purchase := f.prepare(1, time.Second)
 		f.Slot = purchase.Expiry.LastSlot() + 1
 		seal := f.Nodes[0].Attest(chain.Attestation{Stage: chain.StageSeal, Header: f.Nodes[0].Finalize().Header}, f.Nodes[0].Network().Supermajority())

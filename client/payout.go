@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"kestrel/chain"
+	"kestrel/internal/verdict"
 	"kestrel/internal/wait"
 )
 
@@ -73,19 +74,22 @@ var ErrPayoutIncomplete = errors.New("the payout is incomplete")
 // If two calls at once have different rows, one of them stops.
 //
 // Without an error, all rows are paid and final. With or without one, the validators' keys prove each result that is paid or declined.
-// Only rows that other calls paid, if they are pruned or over 256, may rest on the word of two nodes, or of the client's only one.
+// If other calls' rows can be proven in no cheaper way, it sends them again, and the ledger declines them as already paid.
+// A dry run cannot do that, so it is a preview: what it cannot prove is the word of two nodes, or of the client's only one.
 // If it returns no results it has sent nothing: see [ErrPayoutClosed], [ErrPayoutChanged], [ErrPayoutFunds], [DeniedError] and [RowError].
 // Otherwise there is one for each row, and an error wraps [ErrPayoutIncomplete].
 func (c *Client) PayOut(ctx context.Context, key Signer, payout Payout) ([]RowResult, error) {
 	ctx = ReadAs(ctx, key)
 	run := &payoutRun{Client: c, Payout: payout, key: key}
-	if err := run.plan(ctx); err != nil {
+	if err := run.plan(ctx); err != nil && run.askedLedger {
+		return run.results, fmt.Errorf("%w: %w", ErrPayoutIncomplete, run.doubtUnproven(err))
+	} else if err != nil {
 		return nil, err
 	} else if payout.DryRun {
 		return run.results, nil
 	}
 	run.provesRows = c.nodes.limited.Load()
-	err := run.payAll(ctx)
+	err := run.sendAll(ctx, func(i int) bool { return run.results[i].State == RowUnpaid }, run.attemptRow)
 	if err != nil && run.hasRival(ctx) && run.paidByRival(ctx) {
 		err = nil
 	}
@@ -115,6 +119,8 @@ type payoutRun struct {
 	provesRows bool
 	// proven marks the paid rows that have been checked one by one.
 	proven []bool
+	// askedLedger says that rows were sent to find out whether they are paid.
+	askedLedger bool
 
 	mu      sync.Mutex
 	results []RowResult
@@ -127,26 +133,26 @@ const (
 	rowAttempts = 3
 )
 
-// payAll sends no more rows once one has failed, but waits for those on their way.
-func (r *payoutRun) payAll(ctx context.Context) error {
+// sendAll makes an attempt for each row that is due. It sends no more once one has failed, but waits for those on their way.
+func (r *payoutRun) sendAll(ctx context.Context, due func(row int) bool, attempt func(context.Context, int) error) error {
 	perSecond := cmp.Or(r.Rate, DefaultPayoutRate)
 	pace := rate.NewLimiter(rate.Limit(perSecond), 1+perSecond/50)
 	rows, sending := errgroup.WithContext(ctx)
 	open := newRowWindow(mayPrompt(r.key))
 	for i := range r.Rows {
-		if r.results[i].State == RowUnpaid && open.enter(sending) && wait.For(sending, pace.Reserve().Delay()) {
-			rows.Go(func() error { return r.payRow(ctx, sending, open, i) })
+		if due(i) && open.enter(sending) && wait.For(sending, pace.Reserve().Delay()) {
+			rows.Go(func() error { return sendRow(sending, open, func() error { return attempt(ctx, i) }) })
 		}
 	}
 	return cmp.Or(rows.Wait(), ctx.Err())
 }
 
-// payRow has a row that has expired queue for the window again, which has then narrowed.
-func (r *payoutRun) payRow(ctx, sending context.Context, open *rowWindow, i int) error {
+// sendRow has a row that has expired queue for the window again, which has then narrowed.
+func sendRow(sending context.Context, open *rowWindow, attempt func() error) error {
 	for attempts := 1; ; attempts++ {
 		began := time.Now()
-		err := r.attemptRow(ctx, i)
-		if err != nil && (!errors.Is(err, ErrExpired) || attempts == rowAttempts) {
+		err := attempt()
+		if err != nil && (verdictOn(err).Why != verdict.Expired || attempts == rowAttempts) {
 			return err
 		}
 		if open.leave(time.Since(began)); err == nil || !open.enter(sending) {
@@ -155,18 +161,23 @@ func (r *payoutRun) payRow(ctx, sending context.Context, open *rowWindow, i int)
 	}
 }
 
-func (r *payoutRun) attemptRow(ctx context.Context, i int) error {
+// pursueRow returns a new attempt at a row. It does not hedge, which would multiply the calls.
+func (r *payoutRun) pursueRow(ctx context.Context, i int, plan chain.PayoutPlan) (*pursuit, error) {
 	now, err := r.Time(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	terms, err := r.names[i].Purchase(r.planned, chain.ExpiryAt(now.Add(chain.DefaultLifetime)), newSalt())
+	terms, err := r.names[i].Purchase(plan, chain.ExpiryAt(now.Add(chain.DefaultLifetime)), newSalt())
+	purchase := Purchase{ChainID: r.Network().ID, Purchase: terms}
+	return &pursuit{tour: r.nodes.tour(), id: purchase.ID(), key: r.key, purchase: purchase}, err
+}
+
+func (r *payoutRun) attemptRow(ctx context.Context, i int) error {
+	p, err := r.pursueRow(ctx, i, r.planned)
 	if err != nil {
 		return err
 	}
-	// A hedge and a proof for each row would multiply the calls. One proof at the end covers them all, unless the nodes withhold that.
-	purchase := Purchase{ChainID: r.Network().ID, Purchase: terms}
-	p := &pursuit{tour: r.nodes.tour(), id: purchase.ID(), key: r.key, purchase: purchase, unproven: !r.provesRows}
+	p.unproven = !r.provesRows // One proof at the end covers all rows, unless the nodes withhold that.
 	_, err = p.reach(ctx, chain.Locked)
 	switch decline, declined := errors.AsType[*DeclinedError](err); {
 	case err == nil:

@@ -57,7 +57,10 @@ func (r *payoutRun) plan(ctx context.Context) error {
 	// The count lets this list take over from another. One that is too high could get a changed row paid again.
 	found, _ := r.paid()
 	r.planned.Found = uint32(found)
-	return r.proveEach(ctx)
+	if r.DryRun {
+		return r.proveEach(ctx, r.confirmByRecords)
+	}
+	return r.proveEach(ctx, r.askLedger)
 }
 
 func (p *Payout) check() error {

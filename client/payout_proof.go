@@ -48,11 +48,18 @@ func (r *payoutRun) prove(ctx context.Context) error {
 		r.proveIDs(ctx)
 		return nil
 	}
-	if err = cmp.Or(err, r.proveEach(ctx)); err == nil {
+	if err = cmp.Or(err, r.proveEach(ctx, r.askLedger)); err == nil {
 		return nil
 	}
+	return r.doubtUnproven(err)
+}
+
+func (r *payoutRun) doubtUnproven(err error) error {
 	for _, i := range r.unproven() {
 		r.results[i].State = RowUndecided
+	}
+	if SafeToPayAfresh(err) { // That holds of one row, and not of the whole.
+		err = errors.New("a row " + err.Error())
 	}
 	return fmt.Errorf("proving it: %w", err)
 }
@@ -65,7 +72,7 @@ func (r *payoutRun) proveIDs(ctx context.Context) {
 	if others := r.unproven(); len(others) > mostRowsProven {
 		_ = r.confirmByRecords(ctx, others) // The rows are paid all the same.
 	} else {
-		_ = r.proveEach(ctx)
+		_ = r.proveEach(ctx, r.confirmByRecords)
 	}
 	for _, i := range r.unproven() {
 		r.results[i].ID = chain.ID{}
@@ -92,30 +99,61 @@ func (r *payoutRun) unproven() (rows []int) {
 	return rows
 }
 
-// proveEach proves rows by their receipts. A row's id stands for all its terms.
-// Once one is pruned, two nodes are needed anyway, so they confirm the rest of other runs' rows. Asking every node
-// for each of those would wait as often for one that is silent.
-func (r *payoutRun) proveEach(ctx context.Context) error {
+// proveEach proves rows by their receipts, since a row's id stands for all its terms. Once one is pruned, it proves other runs'
+// rows by their records: asking every node for each receipt would wait as often for one that is silent.
+// It leaves them to another way if they are many, or if the nodes withhold those proofs.
+func (r *payoutRun) proveEach(ctx context.Context, otherwise func(context.Context, []int) error) error {
 	if others := slices.DeleteFunc(r.unproven(), func(i int) bool { return r.results[i].State != RowAlreadyPaid }); len(others) > mostRowsProven {
-		_ = r.confirmByRecords(ctx, others) // What it fails to confirm is left to the proofs.
+		_ = otherwise(ctx, others) // What it fails to confirm is left to the proofs.
 	}
 	proofs, proving := errgroup.WithContext(ctx)
 	proofs.SetLimit(mostProofsOpen)
-	var pruned atomic.Bool
+	var pruned, withheld atomic.Bool
 	for _, i := range r.unproven() {
-		if proving.Err() != nil || pruned.Load() && r.results[i].State == RowAlreadyPaid {
-			continue
-		}
-		proofs.Go(func() error {
-			err := r.proveRow(proving, i)
-			pruned.CompareAndSwap(false, err == nil && !r.proven[i])
+		proofs.Go(func() (err error) {
+			if proving.Err() == nil && (!pruned.Load() || r.results[i].State != RowAlreadyPaid) {
+				err = r.proveRow(proving, i)
+			}
+			if err == nil && !r.proven[i] && proving.Err() == nil && !withheld.Load() {
+				pruned.Store(true)
+				ids, failure := r.paymentsOf(proving, []int{i}, r.provenRecord)
+				withheld.CompareAndSwap(false, failure != nil)
+				r.proven[i] = failure == nil && ids[i] == r.results[i].ID
+			}
 			return err
 		})
 	}
 	if err := cmp.Or(proofs.Wait(), ctx.Err()); err != nil {
 		return err
 	}
-	return r.confirmByRecords(ctx, r.unproven())
+	return otherwise(ctx, r.unproven())
+}
+
+func (r *payoutRun) provenRecord(ctx context.Context, _ chain.Address, keys []chain.RecordKey) (api.Records, error) {
+	r.expectFinal()
+	return r.ProvenRecord(ctx, keys[0])
+}
+
+// askLedger sends rows again that a node calls paid, for a proven decline. Their plan counts no paid rows,
+// so if the node has lied, they are paid only where they cannot repeat a row of another list.
+func (r *payoutRun) askLedger(ctx context.Context, rows []int) error {
+	r.askedLedger = r.askedLedger || len(rows) > 0
+	due := func(i int) bool { _, listed := slices.BinarySearch(rows, i); return listed }
+	return r.sendAll(ctx, due, func(ctx context.Context, i int) error {
+		p, err := r.pursueRow(ctx, i, chain.PayoutPlan{List: r.planned.List})
+		if err == nil {
+			_, err = p.reach(ctx, chain.Final)
+		}
+		if decline, ok := errors.AsType[*DeclinedError](err); ok && decline.Receipt.Reason == chain.AlreadyPaid {
+			r.proven[i], r.results[i] = true, RowResult{State: RowAlreadyPaid}
+		} else if err != nil {
+			return &RowError{i, fmt.Errorf("%w, although a node calls it paid", err)}
+		} else {
+			r.proven[i] = true
+			r.note(i, RowResult{State: RowPaid, ID: p.id})
+		}
+		return nil
+	})
 }
 
 // proveRow leaves another run's row unproven if its receipt is pruned.
@@ -138,7 +176,7 @@ func (r *payoutRun) noteCheck() {
 	}
 }
 
-// confirmByRecords checks rows against the records on which two nodes agree.
+// confirmByRecords checks rows against the records on which two nodes agree. That is only good for a dry run, and for the ids of rows that are proven to be paid.
 func (r *payoutRun) confirmByRecords(ctx context.Context, rows []int) error {
 	for some := range slices.Chunk(rows, rowsPerCheck) {
 		ids, err := r.paymentsOf(ctx, some, r.agreedRecords)

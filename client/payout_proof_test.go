@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"os"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/internal/access"
@@ -72,22 +74,44 @@ func TestAPayoutDoesNotBelieveANodeThatGivesNoProofAtAll(t *testing.T) {
 	})
 }
 
-func TestRowsThatNoNodeCanProveTakeTheWordOfTwo(t *testing.T) {
+func TestRowsThatNoNodeCanProveAreProvenByTheLedgersDecline(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		f, payout := startWithholding(t), client.Payout{ID: "May", Rows: payroll().Rows[:3]}
 		_, err := f.payOut(payout)
 		must(t, err)
 		f.skip(day)
+		f.Nodes[1].Stop()
 		counts, err := f.payOut(payout)
 		must(t, err)
 		equal(t, counts[client.RowAlreadyPaid], 3)
+	})
+}
 
-		f.Nodes[1].Stop()
-		counts, err = f.payOut(payout)
-		if !errors.Is(err, client.ErrPayoutIncomplete) {
-			t.Fatalf("got %v, want an incomplete payout", err)
+func TestAnOnlyNodeCannotCallAChangedRowPaidByPleadingThatItHasNoProof(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f, payout := startForgetful(t, 8, rpc.Limits{}), client.Payout{ID: "May", Rows: payroll().Rows[:1]}
+		_, err := f.payOut(payout)
+		must(t, err)
+		f.skip(day)
+		payout.Rows[0].Payee = cafe
+		changed := chain.PayoutRow{Payout: chain.PayoutNamed("May"), Payer: f.Address(0), Payee: cafe, Amount: payout.Rows[0].Amount, Reference: payout.Rows[0].Reference}
+		seenState := false
+		liar := f.altering(api.MethodRecords, func(result any) any {
+			answer := result.(map[string]any)
+			if answer["proof"] != nil {
+				return api.Errorf(api.CodeForbidden, "no proofs")
+			} else if len(answer["records"].([]any)) == 0 && seenState {
+				value := fmt.Sprintf("0x%024x%08x%016x", 0, time.Now().Add(-day).Unix(), 1<<60)
+				answer["records"] = []any{map[string]any{"key": changed.RecordKey(), "owner": f.Address(0), "value": value}}
+			}
+			seenState = seenState || strings.Contains(fmt.Sprint(answer["records"]), "key:0x05")
+			return answer
+		})
+		f.reconnect(client.Config{URLs: []string{liar}})
+		results, err := f.PayOut(f.ctx, f.AccountKeys[0], payout)
+		if !errors.Is(err, client.ErrPayoutIncomplete) || results[0].State != client.RowUndecided || client.SafeToPayAfresh(err) {
+			t.Errorf("got %v and %v", results, err)
 		}
-		equal(t, counts[client.RowUndecided], 3)
 	})
 }
 

@@ -38,7 +38,7 @@ func TestPayNeverPassesOffARivalRefundAsItsOwn(t *testing.T) {
 
 func TestARefundThatIsBuiltByHandIsNotSent(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
-		f := start(t, 1)
+		f := startIn(t, chain.LatestProtocol, 1)
 		f.Run()
 		refund := f.prepare(5, 0)
 		refund.Refunds, refund.Salt = f.prepare(8, 0).ID(), chain.Salt{}

@@ -56,7 +56,7 @@ func TestAPurchaseWithBadTermsIsNeitherSignedNorSent(t *testing.T) {
 func TestAPurchaseThatIsAlwaysRefusedEndsAsExpired(t *testing.T) {
 	for _, code := range []api.Code{api.CodeOverflow, api.CodeCutOff, api.CodeNoSuchLane} {
 		memnet.Run(t, api.Kinds[code].Reason, func(t *testing.T) {
-			f := start(t, 1)
+			f := startIn(t, chain.LatestProtocol, 1)
 			f.Run()
 			f.Nodes[0].Intercept(func(_ *chain.Payment, r reply) { r(api.Acceptance{}, api.Refusef(code, "")) })
 			_, err := f.pay(f.prepare(1, 3*time.Second), chain.Final)

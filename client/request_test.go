@@ -6,7 +6,6 @@ import (
 	"net"
 	"net/http"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -34,16 +33,6 @@ func (f *fixture) request(amount chain.Amount) chain.Request {
 	request, err := f.NewRequest(f.ctx, client.Sale{Payee: cafe, Amount: amount, Reference: "flat white"})
 	must(f.t, err)
 	return request
-}
-
-type wayToAwait = func(*client.Client, context.Context, chain.Request, chain.Level) (client.Receipt, error)
-
-var waysToAwait = map[string]wayToAwait{"by look-up": (*client.Client).AwaitRequest, "by replay": client.ReplayRequest}
-
-func testEachWayToAwait(t *testing.T, test func(*testing.T, wayToAwait)) {
-	for name, await := range waysToAwait {
-		memnet.Run(t, name, func(t *testing.T) { test(t, await) })
-	}
 }
 
 // tap pays a URI as a wallet does that has just been started, and remembers nothing.
@@ -78,8 +67,10 @@ func TestEachRequestChargesEachPayerOnce(t *testing.T) {
 }
 
 func TestLongAfterItsExpiryARequestGivesItsOneAnswer(t *testing.T) {
-	testEachWayToAwait(t, func(t *testing.T, await wayToAwait) {
+	memnet.Test(t, func(t *testing.T) {
 		f := startWithABlock(t)
+		f.Serve(f.Nodes[0].Node, rpc.Limits{}) // In this version an expiry takes two.
+		f.connectTo(f.URLs()...)
 		node, paid, unpaid := f.Nodes[0], f.request(1), f.request(1)
 		seq := node.Finalize(paid.Purchase(f.Address(0))).Header.Seq
 		f.Slot += chain.Slot(24 * time.Hour / chain.SlotDuration)
@@ -88,19 +79,19 @@ func TestLongAfterItsExpiryARequestGivesItsOneAnswer(t *testing.T) {
 		receipt, err := f.tap(paid.String(), 0)
 		must(t, err)
 		equal(t, receipt.Seq, seq)
-		receipt, err = await(f.Client, f.ctx, paid, chain.Final)
+		receipt, err = f.Client.AwaitRequest(f.ctx, paid, chain.Final)
 		must(t, err)
 		equal(t, receipt.Seq, seq)
 
 		_, err = f.tap(unpaid.String(), 0)
 		equal(t, err, client.ErrExpired)
-		_, err = await(f.Client, f.ctx, unpaid, chain.Final)
+		_, err = f.Client.AwaitRequest(f.ctx, unpaid, chain.Final)
 		equal(t, err, client.ErrRequestExpired)
 	})
 }
 
 func TestAwaitRequestFindsAPaymentAnywhereInItsLifetime(t *testing.T) {
-	testEachWayToAwait(t, func(t *testing.T, await wayToAwait) {
+	memnet.Test(t, func(t *testing.T) {
 		f := startWithABlock(t)
 		node, early, late := f.Nodes[0], f.request(1), f.request(1)
 		early.Expiry += 20 // so that its first slot is still to come
@@ -116,7 +107,7 @@ func TestAwaitRequestFindsAPaymentAnywhereInItsLifetime(t *testing.T) {
 			}
 		}
 		for _, request := range []chain.Request{early, late} {
-			receipt, err := await(f.Client, f.ctx, request, chain.Final)
+			receipt, err := f.Client.AwaitRequest(f.ctx, request, chain.Final)
 			must(t, err)
 			equal(t, receipt.Salt, request.Salt)
 		}
@@ -124,19 +115,20 @@ func TestAwaitRequestFindsAPaymentAnywhereInItsLifetime(t *testing.T) {
 }
 
 func TestARequestIsNotExpiredUntilItsLastSlotIsFinal(t *testing.T) {
-	testEachWayToAwait(t, func(t *testing.T, await wayToAwait) {
+	memnet.Test(t, func(t *testing.T) {
 		f := startWithABlock(t)
+		f.connectTo(f.twoHonestNodes()...)
 		node, request := f.Nodes[0], f.request(chaintest.Funds+1)
 		f.Slot = request.Expiry.LastSlot() - 1
 		node.Finalize(request.Purchase(f.Address(0))) // declined
 		node.CloseBlock()
 		ctx, cancel := context.WithTimeout(f.ctx, time.Second)
 		defer cancel()
-		if _, err := await(f.Client, ctx, request, chain.Provisional); !errors.Is(err, context.DeadlineExceeded) {
+		if _, err := f.Client.AwaitRequest(ctx, request, chain.Provisional); !errors.Is(err, context.DeadlineExceeded) {
 			t.Fatal(err)
 		}
 		node.LockAt(node.Head().Header.Seq)
-		_, err := await(f.Client, f.ctx, request, chain.Provisional)
+		_, err := f.Client.AwaitRequest(f.ctx, request, chain.Provisional)
 		equal(t, err, client.ErrRequestExpired)
 	})
 }
@@ -176,7 +168,7 @@ func TestAnIndexCannotPassAnotherPaymentOffAsARequests(t *testing.T) {
 }
 
 func TestAfterAHaltARequestIsFoundAtANodeThatHoldsItsMinute(t *testing.T) {
-	testEachWayToAwait(t, func(t *testing.T, await wayToAwait) {
+	memnet.Test(t, func(t *testing.T) {
 		f := startWithABlock(t)
 		node, request := f.NewNode(replica.Options{Retain: 150, CheckpointEvery: 2}), f.request(1)
 		request.Expiry += 200
@@ -187,13 +179,13 @@ func TestAfterAHaltARequestIsFoundAtANodeThatHoldsItsMinute(t *testing.T) {
 		f.Slot += 200
 		node.Finalize()
 		f.reconnect(client.Config{URLs: []string{f.Serve(node, rpc.Limits{}).URL}})
-		_, err := await(f.Client, f.ctx, request, chain.Final)
+		_, err := f.Client.AwaitRequest(f.ctx, request, chain.Final)
 		must(t, err)
 	})
 }
 
 func TestARevokedPaymentDoesNotHideAnotherPayersFromARequest(t *testing.T) {
-	testEachWayToAwait(t, func(t *testing.T, await wayToAwait) {
+	memnet.Test(t, func(t *testing.T) {
 		f := startWithABlock(t)
 		node, request := f.Nodes[0], f.request(1)
 		seq := node.Propose(request.Purchase(f.Address(0))).Header.Seq
@@ -201,7 +193,7 @@ func TestARevokedPaymentDoesNotHideAnotherPayersFromARequest(t *testing.T) {
 			node.Fork(seq - 1)
 			node.Finalize(request.Purchase(f.Address(1)))
 		})
-		receipt, err := await(f.Client, f.ctx, request, chain.Final)
+		receipt, err := f.Client.AwaitRequest(f.ctx, request, chain.Final)
 		must(t, err)
 		equal(t, receipt.Payer, f.Address(1))
 	})
@@ -209,123 +201,37 @@ func TestARevokedPaymentDoesNotHideAnotherPayersFromARequest(t *testing.T) {
 
 // The abandoned branch has ten more partial blocks before the request's minute, so its seq for that minute lies beyond the payment.
 func TestAnotherBranchCannotMakeAPaidRequestExpired(t *testing.T) {
-	for way, await := range waysToAwait {
-		for name, aware := range map[string]bool{"abandoned": true, "unaware, and then gone": false} {
-			memnet.Run(t, name+", "+way, func(t *testing.T) {
-				cluster := rpctest.StartOn(memnet.New(), 0, rpc.Limits{})
-				defer cluster.Close()
-				left, restarted := sidesOfARestart(t, cluster)
-				if aware {
-					must(t, left.Epochs.Learn(restarted.Network().Proof))
-				}
-				request := chain.Request{ChainID: cluster.Network.Network.ID, Payee: cafe, Amount: chain.Unit, Reference: "tea", Salt: chain.Salt{1}}
-				request.Expiry = chain.Expiry(cluster.Slot/2 + 100)
-				for cluster.Slot = request.Expiry.FirstSlot() - 2; cluster.Slot <= request.Expiry.FirstSlot()+2; cluster.Slot++ {
-					left.Finalize()
-				}
-				restarted.Finalize(request.Purchase(cluster.Address(0)))
-				for ; cluster.Slot <= request.Expiry.LastSlot(); cluster.Slot++ {
-					restarted.Finalize()
-				}
-				var dials atomic.Int32
-				dial := func(ctx context.Context, network, address string) (net.Conn, error) {
-					if !aware && strings.HasSuffix(left.URL, address) && dials.Add(1) > 1 {
-						return nil, errors.New("out of reach")
-					}
-					return cluster.DialContext(ctx, network, address)
-				}
-				c, err := client.Connect(t.Context(), client.Config{DialContext: dial, URLs: []string{left.URL, restarted.URL}})
-				must(t, err)
-				defer c.Close()
-				ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-				defer cancel()
-				_, err = await(c, ctx, request, chain.Final)
-				must(t, err)
-			})
-		}
-	}
-}
-
-// A countedConn holds one of a token's places until it is closed.
-type countedConn struct {
-	net.Conn
-	release func()
-}
-
-func (c countedConn) Close() error {
-	c.release()
-	return c.Conn.Close()
-}
-
-func TestWaitsForRequestsLeaveAConnectionForTheirProofsAfterABreak(t *testing.T) {
-	testEachWayToAwait(t, func(t *testing.T, await wayToAwait) {
-		f := start(t, 1)
-		f.Run()
-		places, opened := make(chan struct{}, 2), make(chan net.Conn, 100)
-		shop, err := client.Connect(f.ctx, client.Config{URLs: f.URLs(), DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
-			select {
-			case places <- struct{}{}:
-			default:
-				return nil, errors.New("too many connections")
+	for name, aware := range map[string]bool{"abandoned": true, "unaware, and then gone": false} {
+		memnet.Run(t, name, func(t *testing.T) {
+			cluster := rpctest.StartOn(memnet.New(), 0, rpc.Limits{})
+			defer cluster.Close()
+			left, restarted := sidesOfARestart(t, cluster)
+			if aware {
+				must(t, left.Epochs.Learn(restarted.Network().Proof))
 			}
-			conn, err := f.DialContext(ctx, network, address)
-			counted := countedConn{conn, sync.OnceFunc(func() { <-places })}
-			if err != nil {
-				counted.release()
-				return nil, err
+			request := chain.Request{ChainID: cluster.Network.Network.ID, Payee: cafe, Amount: chain.Unit, Reference: "tea", Salt: chain.Salt{1}}
+			request.Expiry = chain.Expiry(cluster.Slot/2 + 100)
+			for cluster.Slot = request.Expiry.FirstSlot() - 2; cluster.Slot <= request.Expiry.FirstSlot()+2; cluster.Slot++ {
+				left.Finalize()
 			}
-			opened <- counted
-			return counted, nil
-		}})
-		must(t, err)
-		defer shop.Close()
-		ctx, cancel := context.WithTimeout(f.ctx, 20*time.Second)
-		defer cancel()
-		requests, results := []chain.Request{f.request(1), f.request(2)}, make(chan error, 2)
-		for _, request := range requests {
-			go func() {
-				_, err := await(shop, ctx, request, chain.Locked)
-				results <- err
-			}()
-		}
-		time.Sleep(2 * time.Second)
-		for range len(opened) {
-			_ = (<-opened).Close()
-		}
-		time.Sleep(3 * time.Second)
-		for _, request := range requests {
-			_, err := f.tap(request.String(), 0)
+			restarted.Finalize(request.Purchase(cluster.Address(0)))
+			for ; cluster.Slot <= request.Expiry.LastSlot(); cluster.Slot++ {
+				restarted.Finalize()
+			}
+			var dials atomic.Int32
+			dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+				if !aware && strings.HasSuffix(left.URL, address) && dials.Add(1) > 1 {
+					return nil, errors.New("out of reach")
+				}
+				return cluster.DialContext(ctx, network, address)
+			}
+			c, err := client.Connect(t.Context(), client.Config{DialContext: dial, URLs: []string{left.URL, restarted.URL}})
 			must(t, err)
-		}
-		must(t, errors.Join(<-results, <-results))
-	})
-}
-
-func TestAWaitForARequestReplacesASharedConnectionThatEndedSilently(t *testing.T) {
-	testEachWayToAwait(t, func(t *testing.T, await wayToAwait) {
-		f := start(t, 1)
-		f.Run()
-		cord := rpctest.NewCord(f.ctx, f.net, f.Nodes[0].URL)
-		var dials atomic.Int32
-		shop, err := client.Connect(f.ctx, client.Config{URLs: []string{cord.URL}, DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
-			dials.Add(1)
-			return f.DialContext(ctx, network, address)
-		}})
-		must(t, err)
-		defer shop.Close()
-		ctx, cancel := context.WithTimeout(f.ctx, 20*time.Second)
-		defer cancel()
-		request, result := f.request(1), make(chan error, 1)
-		go func() {
-			_, err := await(shop, ctx, request, chain.Locked)
-			result <- err
-		}()
-		time.Sleep(2 * time.Second)
-		cord.Silence()
-		time.Sleep(6 * time.Second)
-		before := dials.Load()
-		_, err = f.tap(request.String(), 0)
-		must(t, errors.Join(err, <-result))
-		equal(t, dials.Load(), before) // By now other waits could have taken every place.
-	})
+			defer c.Close()
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			_, err = c.AwaitRequest(ctx, request, chain.Final)
+			must(t, err)
+		})
+	}
 }

@@ -195,11 +195,13 @@ func (p *pursuit) reach(ctx context.Context, level chain.Level) (Receipt, error)
 	return p.nodes.sealOutcome(ctx, p.id, receipt, err)
 }
 
-// seal waits until an act's outcome is sealed. One without a receipt is a node's word about its final state, so it waits for that.
+// seal waits until an act's outcome is sealed. One without a proof is the nodes' word about their final state, so it waits for that.
 func (s *submission) seal(ctx context.Context, receipt Receipt, outcome error) (Receipt, error) {
 	var at chain.Position
 	if s.grounds != nil {
 		at = s.grounds.sealPosition()
+	} else if s.provenAt.Seq != 0 {
+		at = s.provenAt
 	} else if status, err := s.nodes.status(ctx, s.Node); err != nil {
 		return Receipt{}, fmt.Errorf("%w: %s", ErrNotSealed, err.Error())
 	} else {

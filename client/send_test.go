@@ -92,7 +92,7 @@ func TestABurstLargerThanAConnectionsBoundIsAllPaidThroughItsOwnLane(t *testing.
 
 func TestAPurchaseThatNeverFindsRoomEndsAsExpired(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
-		f := start(t, 1)
+		f := startIn(t, chain.LatestProtocol, 1)
 		f.Run()
 		time.Sleep(time.Second) // The chain has no time before its first block.
 		f.reconnect(client.Config{URLs: f.URLs(), NoHedging: true})

@@ -16,7 +16,7 @@ import (
 )
 
 // ErrRequestExpired means that nobody paid a request and nobody can any more, so the shop may make
-// another for the same order. It is the word of two nodes, unless only one of the client's can tell.
+// another for the same order. That is proven, unless it is from before version 5 of the protocol: see [ErrUnproven].
 var ErrRequestExpired = errors.New("the request expired unpaid")
 
 // AwaitRequest waits until somebody has paid a request at the level or higher, and returns the first
@@ -26,18 +26,17 @@ var ErrRequestExpired = errors.New("the request expired unpaid")
 // A till may call it at any time, also after a restart of its own. Any node knows a request that lasts a minute or more
 // until [chain.RequestMemory] after its expiry, and a briefer one as long as it keeps its history. [Index.RequestStatus] outlasts both.
 func (c *Client) AwaitRequest(ctx context.Context, request chain.Request, level chain.Level) (Receipt, error) {
-	return c.awaitRequest(ctx, requestQuestion{request: request, level: level, replay: true})
+	return c.awaitRequest(ctx, requestQuestion{request: request, level: level})
 }
 
 // TrackRequest is [Client.AwaitRequest] for a till that also shows declines. It yields the receipt of each declined
 // attempt at once, at any level, and ends with the paid one or with an error. Their Outcome tells them apart.
 //
 // A decline does not end the sale: anyone who has seen the request can make one, and the customer may pay from another account.
-// Nodes of the previous release tell of no declines.
 func (c *Client) TrackRequest(ctx context.Context, request chain.Request, level chain.Level) iter.Seq2[Receipt, error] {
 	return func(yield func(Receipt, error) bool) {
 		tell := func(declined Receipt) bool { return yield(declined, nil) }
-		receipt, err := c.awaitRequest(ctx, requestQuestion{request: request, level: level, declined: tell, replay: true})
+		receipt, err := c.awaitRequest(ctx, requestQuestion{request: request, level: level, declined: tell})
 		if !errors.Is(err, errLoopEnded) {
 			yield(receipt, err)
 		}
@@ -52,8 +51,6 @@ type requestQuestion struct {
 	declined func(Receipt) bool
 	// openAt, if not nil, ends the wait with errStillOpen once a current node that has reached this seq knows of no payment.
 	openAt *uint64
-	// replay allows reading the payee's payments instead, if no node in reach can look a plain request up.
-	replay bool
 }
 
 var errStillOpen = errors.New("nobody has paid the request yet")
@@ -79,13 +76,9 @@ func (c *Client) findRequest(ctx context.Context, q requestQuestion) (Receipt, e
 		defer c.nodes.sales.close(request.Salt)
 	}
 	q.level = min(level, chain.Final)
-	t := &till{tour: c.nodes.tour(), requestQuestion: q, sealed: level == chain.Sealed, recorded: c.recordedPayment, unrecorded: c.isUnrecorded, told: map[chain.ID]bool{}}
+	t := &till{tour: c.nodes.tour(), requestQuestion: q, wanted: level, recorded: c.recordedPayment, unrecorded: c.isUnrecorded, told: map[chain.ID]bool{}}
 	t.cancelled = c.proveCancelled
-	receipt, err := t.await(ctx)
-	if q.replay && request.IsPlain() && hasCode(err, api.CodeNoMethod) {
-		return c.replayRequest(ctx, request, level)
-	}
-	return receipt, err
+	return t.await(ctx)
 }
 
 // recordedPayment proves who paid a lasting request from the ledger's state, after the nodes have pruned the block.
@@ -116,8 +109,8 @@ const requestHold = 10 * time.Second
 type till struct {
 	tour
 	requestQuestion
-	// sealed says that an expiry must rest on a sealed block.
-	sealed bool
+	// wanted is the level of the call, which an expiry must reach.
+	wanted chain.Level
 	// recorded proves the payment of a lasting request without its block.
 	recorded func(context.Context, chain.Request) (Receipt, error)
 	// unrecorded tells that a brief request is open without its history.
@@ -125,7 +118,9 @@ type till struct {
 	// cancelled proves what a node says of a cancellation.
 	cancelled func(context.Context, chain.Request, chain.ID, chain.Level) error
 	// rising says that the latest answer had a payment below the level.
-	rising      bool
+	rising bool
+	// suspected says that a node has called it expired without a proof.
+	suspected   bool
 	told        map[chain.ID]bool
 	lastDecline chain.ID
 }
@@ -154,17 +149,15 @@ func (t *till) await(ctx context.Context) (Receipt, error) {
 		case receipt.Outcome == chain.Declined && !t.tell(receipt):
 			return Receipt{}, errLoopEnded
 		case err == nil:
-			t.absence = testimony{}
+			t.absence = quorum{}
 			t.Served()
-		case errors.Is(err, errStillOpen), errors.Is(err, ErrRequestCancelled):
+		case errors.Is(err, errStillOpen), errors.Is(err, ErrRequestExpired), errors.Is(err, ErrUnproven):
 			return Receipt{}, err
-		case errors.Is(err, ErrRequestExpired):
-			if err := t.doubt(ctx, err); err != nil {
-				return Receipt{}, err
-			}
+		case errors.Is(err, errUnconfirmed) && !t.suspected: // Requests often expire, which is no fault of the node.
+			t.suspected, t.Node = true, (t.Node+1)%len(t.nodes.links)
 		case !errors.Is(err, errMoved):
 			// A node that lacks the start of a brief request's lifetime can still see it paid.
-			t.OnPruned = retry.AskAll
+			t.OnPruned = t.nodes.onPruned()
 			if now, known := t.nodes.clock.now(); known && !t.request.IsLasting() && now.Before(t.request.Expiry.Time()) {
 				t.OnPruned = retry.KeepAsking
 			}
@@ -173,21 +166,6 @@ func (t *till) await(ctx context.Context) (Receipt, error) {
 			}
 		}
 	}
-}
-
-// doubt returns a node's no if that is to be believed, and otherwise turns to the next node.
-func (t *till) doubt(ctx context.Context, no error) error {
-	if now, _ := t.nodes.clock.now(); t.request.IsLasting() && now.Before(t.request.Expiry.Time().Add(chain.RequestMemory)) {
-		t.absence.unable = nil // Every node can tell. One that calls a link pruned has a record of its payment.
-	}
-	switch first := len(t.absence.said) == 0; {
-	case t.absence.confirmedBy(t.nodes, t.Node):
-		return no
-	case first: // Requests often expire, which is no fault of the node.
-		t.Node = (t.Node + 1) % len(t.nodes.links)
-		return nil
-	}
-	return t.recover(ctx, errors.New("only one node says that nobody has paid the request"))
 }
 
 func (t *till) tell(declined Receipt) (goOn bool) {
@@ -224,8 +202,8 @@ func (t *till) step(ctx context.Context) (receipt Receipt, err error) {
 		} else if err == nil {
 			receipt, err = t.judge(l, &answer)
 		}
-		if t.sealed && errors.Is(err, ErrRequestExpired) {
-			return cmp.Or(t.nodes.proveSealedPast(ctx, l, t.request.Expiry), err)
+		if errors.Is(err, ErrRequestExpired) {
+			return cmp.Or(t.confirmExpiry(ctx, l, absentee{request: &t.request}, t.wanted), err)
 		}
 		return err
 	})
@@ -234,13 +212,10 @@ func (t *till) step(ctx context.Context) (receipt Receipt, err error) {
 
 // judgeCancelled leaves a payer to its attempt, whose decline is proven anyway.
 func (t *till) judgeCancelled(ctx context.Context, answer *api.Payment) error {
-	switch {
-	case t.openAt != nil:
+	if t.openAt != nil {
 		return errStillOpen
-	case t.sealed:
-		return t.cancelled(ctx, t.request, answer.ID, chain.Sealed)
 	}
-	return t.cancelled(ctx, t.request, answer.ID, t.level)
+	return t.cancelled(ctx, t.request, answer.ID, t.wanted)
 }
 
 func (t *till) judge(l *link, answer *api.Payment) (Receipt, error) {

@@ -63,17 +63,6 @@ func (f *fixture) rewriting(text, by string) string {
 	return server.URL
 }
 
-func TestATillWorksAtANodeThatCannotLookRequestsUp(t *testing.T) {
-	memnet.Test(t, func(t *testing.T) {
-		f := startWithABlock(t)
-		request := f.request(1)
-		f.Nodes[0].Finalize(request.Purchase(f.Address(0)))
-		f.reconnect(client.Config{URLs: []string{f.rewriting(api.MethodRequest, "kestrel_unknown")}})
-		_, err := f.AwaitRequest(f.ctx, request, chain.Final)
-		must(t, err)
-	})
-}
-
 func TestANodeCannotPassAnotherPaymentOffAsARequests(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		f := startWithABlock(t)

@@ -19,13 +19,21 @@ type tour struct {
 	last error
 	// afterEnd says that the operation is of use even if the chain has ended.
 	afterEnd bool
-	// absence has the nodes that say that what it looks for never executed.
-	absence testimony
+	// absence has the nodes that say that what it looks for never executed, if that has no proof.
+	absence quorum
 }
 
 func (p *pool) tour() tour {
 	p.recall()
 	return tour{nodes: p, Course: p.advisor.Begin()}
+}
+
+// onPruned says how long a question about a payment's fate goes on at nodes that lack its time.
+func (p *pool) onPruned() retry.Persistence {
+	if p.config.HasIndex {
+		return retry.AskThoseInReach
+	}
+	return retry.AskAll
 }
 
 // recover does what an error asks for: it waits, or moves to the next node. It

@@ -18,8 +18,8 @@ import (
 // A slow machine can cause a hedge at any time before the first receipt, so the test must allow for extra sends.
 func inBothModes(t *testing.T, nodes int, test func(*fixture)) {
 	t.Parallel()
-	memnet.Run(t, "hedging", func(t *testing.T) { test(start(t, nodes)) })
-	memnet.Run(t, "not hedging", func(t *testing.T) { test(start(t, nodes).withoutHedging()) })
+	memnet.Run(t, "hedging", func(t *testing.T) { test(startIn(t, chain.LatestProtocol, nodes)) })
+	memnet.Run(t, "not hedging", func(t *testing.T) { test(startIn(t, chain.LatestProtocol, nodes).withoutHedging()) })
 }
 
 // track tracks a purchase on a chain that only the test writes. The function that it
@@ -89,6 +89,7 @@ func TestTrackReportsARevocationBeforeEveryEnding(t *testing.T) {
 		client.ErrExpired.Error(): func(f *fixture, p chain.Purchase) {
 			f.Slot = p.Expiry.LastSlot() + 1
 			f.Nodes[0].Finalize()
+			keepFinalizing(f.t, f.Nodes[0])
 		},
 	} {
 		t.Run(ending, func(t *testing.T) {

@@ -13,7 +13,7 @@ func SafeToPayAfresh(err error) bool { return verdictOn(err).Answer == verdict.N
 
 // verdictOn judges the error that a pursuit has ended with. That has waited for the level that was wanted.
 func verdictOn(err error) verdict.Verdict {
-	e := verdict.Evidence{Wanted: chain.Final, Denied: isDenied(err)}
+	e := verdict.Evidence{Wanted: chain.Final, Denied: isDenied(err), SaidExpired: errors.Is(err, errUnprovenExpiry)}
 	_, paidByAnother := errors.AsType[*RequestPaidError](err)
 	switch _, othersOpen := errors.AsType[unfencedDecline](err); {
 	case err == nil, paidByAnother:

@@ -15,6 +15,7 @@ type object = map[string]any
 
 // texts are the types that JSON carries in a form of their own.
 var texts = map[reflect.Type]object{
+	reflect.TypeFor[chain.Skipped]():     hex(32, "An id that the libraries add when they save this. It is ignored here."),
 	reflect.TypeFor[chain.Hash]():        hex(32, "A SHA-256 hash."),
 	reflect.TypeFor[chain.ID]():          hex(32, "A purchase's id, which starts with its expiry."),
 	reflect.TypeFor[chain.KeyTag]():      hex(16, "Stands for a key together with its grant."),

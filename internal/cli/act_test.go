@@ -54,7 +54,8 @@ func TestSubmitTellsAnOldActThatExecutedFromOneThatDidNot(t *testing.T) {
 	succeed(t, run(t.Context(), submit("winner", both), closed))
 	w.expectOf(submit("replaced", both), exitReplaced, "^$")
 	w.expectOf(submit("loser", both), exitExpired, "^$")
-	w.expectOf(submit("latest", forgetful.URL), 0, "had already taken effect")
+	w.expectOf(submit("latest", forgetful.URL), exitUndecided, "^$") // In this version the state has no proof.
+	w.expectOf(submit("latest", both), 0, "had already taken effect")
 	w.expectOf(submit("winner", forgetful.URL), exitUndecided, "^$")
 	w.expectOf(submit("loser", forgetful.URL), exitUndecided, "^$")
 }

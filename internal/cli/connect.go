@@ -27,6 +27,8 @@ type clientFlags struct {
 	Waivers    []chain.Hash `env:"KESTREL_WAIVERS" placeholder:"DIGEST" help:"Take seals across these waivers of the operators, although they withstand only about a sixth of the validators."`
 	chainFlags
 	trustFlags
+	// hasIndex says that the command asks an index about what the nodes have pruned.
+	hasIndex bool
 }
 
 // chainFlags say which chain a command is about, and with which key it reads.
@@ -90,7 +92,7 @@ func (f *clientFlags) config(ctx context.Context, urls ...string) (client.Config
 	}
 	token, err := f.token()
 	dial, _ := ctx.Value(dialerKey{}).(dialer)
-	return client.Config{URLs: urls, ParentURLs: f.ParentNode, ChainID: f.ChainID, Waivers: f.Waivers, TLS: trust, Token: token, DialContext: dial}, err
+	return client.Config{URLs: urls, ParentURLs: f.ParentNode, ChainID: f.ChainID, Waivers: f.Waivers, TLS: trust, Token: token, DialContext: dial, HasIndex: f.hasIndex}, err
 }
 
 func (f *clientFlags) connect(ctx context.Context) (*client.Client, error) {

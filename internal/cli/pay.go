@@ -40,7 +40,7 @@ func (*payCommand) Help() string {
 
 After an undecided run on a request, --cancel settles it without paying: it exits with 0 if that run has paid, and otherwise with 3.
 
-Exit codes: 0 paid; 3 declined and 4 expired, after which it is safe to pay afresh; 5 undecided, after which it is not; 9 denied, because the key has no authority for it; 1 and 2, this run sent nothing.`
+Exit codes: 0 paid; 3 declined and 4 expired, after which it is safe to pay afresh; 5 undecided, after which it is not; 9 denied, because the nodes say that the key has no authority, which leaves the purchase undecided; 1 and 2, this run sent nothing.`
 }
 
 func (p *payCommand) Validate() error {
@@ -94,6 +94,7 @@ func (p *payCommand) Run(ctx context.Context, out io.Writer) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, p.Timeout)
 	defer cancel()
+	p.hasIndex = p.Index != ""
 	c, err := p.connectFor(ctx, p.Request.Request)
 	if err != nil {
 		return err
@@ -121,7 +122,7 @@ func (p *payCommand) Run(ctx context.Context, out io.Writer) error {
 	if undecided, ok := errors.AsType[*client.UndecidedError](err); ok {
 		report.ID = undecided.ID // No attempt's id speaks for a request.
 	}
-	if isPruned(err) {
+	if p.mayKnow(err) {
 		err = report.recall(err, &p.indexFlags, &p.caFlags, c.Network().ID, func(index *client.Index) (*api.IndexedPayment, error) {
 			if p.Request.given && !p.Request.IsReusable() {
 				return recallAttempts(ctx, index, p.Request.Request, key.Account(), chain.Level(p.Wait))
@@ -162,7 +163,9 @@ func (r *payReport) conclude(err error) error {
 	if r.ID == (chain.ID{}) {
 		advice = "run this again, and do not pay afresh until it, or 'kestrel receipt' with the request's URI, has said no"
 	}
-	if isPruned(err) {
+	if errors.Is(err, client.ErrUnproven) {
+		advice = "before you pay afresh, run this again with a second --node (or --parent-node, for an ended chain), or with an --index"
+	} else if isPruned(err) {
 		advice = "these nodes do not remember so far back. Before you pay afresh, run this again with an --index that holds that time, or with an archive as --node (or as --parent-node, for an ended chain)"
 	}
 	return exitError{fmt.Errorf("%w\nThe money may have moved: %s", err, advice), exitUndecided}

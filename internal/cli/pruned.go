@@ -15,6 +15,11 @@ import (
 
 const indexWord = "The nodes have pruned that block, so this is the index's word, without a proof.\n"
 
+// mayKnow reports whether an index is worth asking. One that is named can also confirm an expiry that only one node vouches for.
+func (f *indexFlags) mayKnow(err error) bool {
+	return isPruned(err) || f.Index != "" && errors.Is(err, client.ErrUnproven)
+}
+
 func isPruned(err error) bool {
 	refusal, ok := errors.AsType[*api.Error](err)
 	return ok && refusal.Code == api.CodePruned

@@ -1,15 +1,11 @@
 package cli
 
 import (
-	"context"
-	"errors"
-	"io"
 	"testing"
 
 	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/internal/lab/chaintest"
-	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/node/rpc"
 	"kestrel/internal/state/replica"
 )
@@ -54,7 +50,7 @@ func TestAnIndexSaysWhatBecameOfAPrunedPurchase(t *testing.T) {
 	}
 }
 
-func TestKnownIssueADeadNodeKeepsACommandFromAskingTheIndex(t *testing.T) {
+func TestADeadNodeDoesNotKeepACommandFromAskingTheIndex(t *testing.T) {
 	w := newWallet(t)
 	node, paid := w.Nodes[0], w.Purchase(0, 1, 5)
 	node.Finalize(paid)
@@ -68,6 +64,5 @@ func TestKnownIssueADeadNodeKeepsACommandFromAskingTheIndex(t *testing.T) {
 	dead.Stop()
 	receipt := []string{"receipt", w.ID(paid).String(), "--index", s.index.URL, "--node", w.Serve(forgetful, rpc.Limits{}).URL}
 	w.expectOf(receipt, 0, "the index's word")
-	err := run(t.Context(), append(receipt, "--node", dead.URL, "--timeout", "3s"), io.Discard)
-	knownissue.Expect(t, "it times out", errors.Is(err, context.DeadlineExceeded))
+	w.expectOf(append(receipt, "--node", dead.URL), 0, "the index's word")
 }

@@ -59,7 +59,7 @@ func (s *subject) recall(ctx context.Context, index *client.Index, level chain.L
 }
 
 func (*receiptCommand) Help() string {
-	return `It sends nothing, and checks a receipt against the validators' keys. For a request it shows the first payment by anybody ('kestrel paid' shows them all); that nobody paid it is the word of one node. If the nodes have pruned that time, an index is asked, whose answer has no proof.
+	return `It sends nothing, and checks a receipt against the validators' keys. For a request it shows the first payment by anybody ('kestrel paid' shows them all). An expiry is proven too. If the nodes have pruned that time, an index is asked, whose answer has no proof.
 
 Exit codes: 0 paid; 3 declined and 4 expired, after which it is safe to pay afresh; any other says nothing about the money.`
 }
@@ -68,6 +68,7 @@ func (r *receiptCommand) Run(ctx context.Context, out io.Writer) error {
 	outliveOutput()
 	ctx, cancel := context.WithTimeout(ctx, r.Timeout)
 	defer cancel()
+	r.hasIndex = r.Index != ""
 	c, err := r.connectFor(ctx, r.Subject.request.Request)
 	if err != nil {
 		return err
@@ -77,7 +78,7 @@ func (r *receiptCommand) Run(ctx context.Context, out io.Writer) error {
 	report, text := payReport{ID: cmp.Or(receipt.ID, r.Subject.id)}, ""
 	if err == nil {
 		report.Receipt = &receipt
-	} else if isPruned(err) {
+	} else if r.mayKnow(err) {
 		err = report.recall(err, &r.indexFlags, &r.caFlags, c.Network().ID, func(index *client.Index) (*api.IndexedPayment, error) {
 			return r.Subject.recall(ctx, index, chain.Level(r.Wait))
 		})

@@ -113,6 +113,7 @@ func (w *wallet) request(flags string) string {
 
 func TestPayingARequest(t *testing.T) {
 	w := newWallet(t)
+	other := " --node " + w.Serve(w.NewNode(replica.Options{}), rpc.Limits{}).URL // In this version an expiry takes two.
 	w.Run()
 	first, second := w.request("--amount 1.50 --reference café"), w.request("--amount 1.50 --reference café")
 	const now, already = `final +\d+ ms[^\n]*\n$`, `already paid the request: 1.50 `
@@ -124,8 +125,9 @@ func TestPayingARequest(t *testing.T) {
 	w.expect("request --to SHOP --amount 2 --json", 0, `^\{"uri":"kestrel:0x.*"amount":"2000000".*\}\n$`)
 
 	unpaid := w.request("--amount 1 --lifetime 1s")
-	w.expect("receipt --json "+unpaid, exitExpired, `^\{"outcome":"expired"\}`)
-	w.expect("pay --key KEY "+unpaid, exitExpired, `^Paying`)
+	w.expect("receipt --json "+unpaid, exitUndecided, `^\{"outcome":"undecided"\}`)
+	w.expect("receipt --json "+unpaid+other, exitExpired, `^\{"outcome":"expired"\}`)
+	w.expect("pay --key KEY "+unpaid+other, exitExpired, `^Paying`)
 
 	w.expect("pay --key KEY --amount 1 "+first, exitUsage, `^$`)
 	w.expect("pay --key KEY --amount 1", exitUsage, `^$`)
@@ -144,7 +146,7 @@ func TestReceiptTellsHowAPurchaseEnded(t *testing.T) {
 	w.expect("receipt --timeout 3s "+w.ID(unsent).String(), exitUndecided, `^$`)
 	w.Slot = unsent.Expiry.LastSlot()
 	w.Nodes[0].Finalize()
-	w.expect("receipt "+w.ID(unsent).String(), exitExpired, `^$`)
+	w.expect("receipt "+w.ID(unsent).String()+" --node "+w.Serve(w.Nodes[0].Node, rpc.Limits{}).URL, exitExpired, `^$`)
 }
 
 func TestAStaleNodeLeavesThingsUndecided(t *testing.T) {
@@ -304,7 +306,8 @@ func TestAStatementIsNotCutShortByAnIndexThatIsBehind(t *testing.T) {
 }
 
 func TestAWalletGoesOnInASuccessorOnlyWhenItIsNamed(t *testing.T) {
-	onVirtualClock(t, func(t *testing.T, w *wallet) {
+	memnet.Test(t, func(t *testing.T) {
+		w := walletOf(t, rpctest.StartIn(chain.LatestProtocol, memnet.New(), 1, rpc.Limits{}))
 		w.Run()
 		const pay = "pay --key KEY --to SHOP --amount 1 --purchase KEY."
 		chosen, old := w.NewNode(replica.Options{}), w.Nodes[0]

@@ -1,7 +1,7 @@
 // Package verdict says what a client may conclude about a payment: paid, no, or undecided.
 //
 // It reads no clock and asks no node. Evidence holds only what the client has checked against the validators' keys,
-// apart from a denial, which decides nothing. The SDK's verdict.ts is the same function, and both play cases.txt.
+// apart from a denial and a claim of an expiry, which decide nothing. The SDK's verdict.ts is the same function, and both play cases.txt.
 package verdict
 
 import "kestrel/chain"
@@ -21,6 +21,8 @@ type Evidence struct {
 
 	// Absent is the level of the proof that it never executed and never will, or zero.
 	Absent chain.Level
+	// SaidExpired says that one node calls it expired, and that nothing can confirm that.
+	SaidExpired bool
 	// Denied says that nodes refuse its key. Any of them may have passed the payment on, or may do so later.
 	Denied bool
 	// OthersOpen says that another attempt at the same request or hold may still execute.
@@ -62,6 +64,8 @@ func Decide(e Evidence) Verdict {
 	switch {
 	case e.Level == 0 && e.Absent != 0:
 		return e.fail(Expired, e.Absent, chain.Final)
+	case e.Level == 0 && e.SaidExpired:
+		return Verdict{Answer: Undecided, Why: Expired}
 	case e.Level == 0 && e.Denied:
 		return Verdict{Answer: Undecided, Why: Denied}
 	case e.Level == 0:

@@ -41,7 +41,7 @@ func parse(t *testing.T, words []string) Evidence {
 		case "absent":
 			e.Absent = level(at)
 		default:
-			*map[string]*bool{"rival": &e.Rival, "loose": &e.LooseID, "denied": &e.Denied, "others": &e.OthersOpen}[fact] = true
+			*map[string]*bool{"rival": &e.Rival, "loose": &e.LooseID, "denied": &e.Denied, "said": &e.SaidExpired, "others": &e.OthersOpen}[fact] = true
 		}
 	}
 	return e

@@ -13,7 +13,7 @@ const FIRST_WITH_RECORDS = 3;
 const LIFETIME = 60;
 const DAY = 86_400;
 const REQUEST_MEMORY = 14 * DAY;
-const END_MARGIN = DAY;
+export const END_MARGIN = DAY;
 const PRINT_SIZE = 8;
 const EMPTY = new Uint8Array(32);
 

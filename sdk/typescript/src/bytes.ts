@@ -22,6 +22,7 @@ export const Tag = {
   state: 14,
   act: 15,
   actId: 16,
+  governance: 17,
   succession: 18,
   consent: 19,
   submission: 20,

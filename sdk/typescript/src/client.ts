@@ -71,7 +71,6 @@ import {
 import { Parent, waitInLineage } from "./parent.js";
 import { parseParts, sumOf } from "./parts.js";
 import { type Payout, type PayoutOptions, PayoutRun, type RowResult } from "./payout.js";
-import { replayRequest } from "./previous-release.js";
 import { verifyBalance } from "./proof.js";
 import {
   marksRequest,
@@ -104,7 +103,7 @@ import {
   recordedPayment,
   undecidedAttempt,
 } from "./request-pay.js";
-import { checkRequest, isPlain, isReusable, purchaseOf, readRequest } from "./request.js";
+import { checkRequest, isReusable, purchaseOf, readRequest } from "./request.js";
 import { checkHoldMs, withSale } from "./sale.js";
 import { Seen } from "./seen.js";
 import { type Signer, accountOf, addressOf } from "./signer.js";
@@ -512,17 +511,18 @@ export class Client {
    * Pays each row of a payout that has not been paid, after checking that the account can afford them all. The ledger
    * remembers the paid rows, so it is safe to call again after any error or crash, from any machine, and twice at once.
    *
-   * If it resolves, all rows are paid and final. No result that is paid or declined rests on one node among several.
+   * If it resolves, all rows are paid and final. Each result that is paid or declined is proven, except in a dry run.
    * If it has sent anything and fails, it throws a PayoutError with each row's result.
    */
   async payOut(key: Signer, payout: Payout, options: PayoutOptions = {}): Promise<RowResult[]> {
     // A hedge and a proof for each row would multiply the calls. One proof at the end covers them all, unless it is withheld.
     const proves = this.#nodes.limited;
     const prove = (id: Hex, signal: AbortSignal) => this.#wait(id, { level: "locked", signal }, "ask those in reach");
-    const pay = (purchase: Purchase) => {
-      const wallet = { key, purchase, hedge: false, unproven: !proves };
-      return this.#reach(new Pursuit(new Tour(this.#nodes, options.signal), purchaseId(purchase), wallet), "locked");
+    const payTo = (level: Level, unproven: boolean) => (purchase: Purchase) => {
+      const wallet = { key, purchase, hedge: false, unproven };
+      return this.#reach(new Pursuit(new Tour(this.#nodes, options.signal), purchaseId(purchase), wallet), level);
     };
+    const [pay, payProven] = [payTo("locked", !proves), payTo("final", false)];
     const expectFinal = () => this.#expectFinal();
     const rows = (keys: Hex[], notBefore: number) => {
       this.#seen.note("locked", notBefore);
@@ -533,7 +533,7 @@ export class Client {
     const hasPassed = (time: number) => this.#hasPassed(time, options.signal);
     const agreedThat = (record: Hex, holds: (found: Found) => boolean) =>
       this.#agreedThat(record, holds, options.signal);
-    const payer = { pay, proves, prove, expectFinal, rows, agreedRows, agreedThat, confirmed, hasPassed };
+    const payer = { pay, payProven, proves, prove, expectFinal, rows, agreedRows, agreedThat, confirmed, hasPassed };
     const run = new PayoutRun(this, payer, key, payout, options);
     await this.#nodes.checkProtocol();
     return this.#nodes.logins.during(key, accountOf(key), () => run.run());
@@ -687,7 +687,7 @@ export class Client {
   async waitForRequest(request: PaymentRequest, options: RequestOptions = {}): Promise<RequestReceipt> {
     const { level = "final", signal, onDeclined } = checkMembers(options, REQUEST_OPTIONS);
     checkLevel(level);
-    return this.#awaitRequest({ request: readRequest(request), level, onDeclined, replay: true }, signal);
+    return this.#awaitRequest({ request: readRequest(request), level, onDeclined }, signal);
   }
 
   /** This alone says whether a request is paid, for tills and for wallets. */
@@ -701,7 +701,7 @@ export class Client {
 
   /** Returns no more than a final receipt. */
   async #findRequest(question: RequestQuestion, signal: AbortSignal | undefined): Promise<RequestReceipt> {
-    const { request, level, replay } = question;
+    const { request, level } = question;
     const parent = this.#parentOf(request);
     if (parent) return parent.paymentOf(request, { signal });
     this.#checkChainOf(request);
@@ -726,13 +726,7 @@ export class Client {
       recorded,
       unrecorded,
       cancelled,
-    )
-      .wait()
-      .catch((failure) => {
-        if (!(replay && isPlain(request) && failure instanceof RpcError && failure.reason === "no_method"))
-          throw failure;
-        return replayRequest(this, new Tour(this.#nodes, signal), request, { level, signal });
-      });
+    ).wait();
     this.#seen.noteReceipt(receipt);
     return receipt;
   }

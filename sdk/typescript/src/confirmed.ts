@@ -1,4 +1,5 @@
-// Records that have no proof, and that one node must not be able to make up or hide.
+// A dry run and the refusal of a payout send nothing, so they cannot ask the ledger, and the absence of a record has no
+// proof. They compare nodes instead. No call says on these grounds that a purchase is paid, or safe to pay afresh.
 
 import type { Hex, LedgerRecord, Records } from "./api.js";
 import { KestrelError } from "./errors.js";

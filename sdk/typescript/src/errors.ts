@@ -255,7 +255,7 @@ export class SupersededError extends KestrelError {
 
 /**
  * Nobody paid a request and nobody can any more, so the shop may make another for the same order.
- * It is the word of two nodes, unless only one of the client's can tell.
+ * That is proven, unless it is from before version 5 of the protocol: see UnprovenError.
  */
 export class RequestExpiredError extends KestrelError {
   override name = "RequestExpiredError";
@@ -275,6 +275,19 @@ export class RequestCancelledError extends RequestExpiredError {
 /** The chain has not yet switched to the version of the protocol that a call needs. Nothing was sent. */
 export class OldProtocolError extends KestrelError {
   override name = "OldProtocolError";
+}
+
+/**
+ * Leaves a purchase, a request or an act undecided. One node has answered, but the chain has no proof of that answer,
+ * and no other of the client's nodes can confirm it. Name a second node, or ask an index.
+ * For a purchase it is the `cause` of an UndecidedError.
+ */
+export class UnprovenError extends KestrelError {
+  override name = "UnprovenError";
+
+  constructor(readonly claim: "expired" | "is lost" | "took effect") {
+    super(`one node says that it ${claim}, but that has no proof, and no second node can confirm it`);
+  }
 }
 
 /** Stands where no one purchase's id speaks for a request. */

@@ -12,6 +12,7 @@ import type {
   Purchase,
   SubscribeParams,
 } from "./api.js";
+import { END_MARGIN } from "./absence.js";
 import { bytes32, toHex } from "./bytes.js";
 import {
   ConnectionError,
@@ -25,7 +26,9 @@ import {
   RpcError,
   SupersededError,
   UndecidedError,
+  UnprovenError,
 } from "./errors.js";
+import { type Absentee, isProvable, proveAbsence } from "./expiry.js";
 import { takeSuccessor } from "./ending.js";
 import { followEpochs } from "./epochs.js";
 import { waitOutRate } from "./follow-up.js";
@@ -36,6 +39,7 @@ import { OPTIONS, type Options, SUBSCRIPTION, checkMembers } from "./options.js"
 import { climb } from "./merkle.js";
 import { LONGEST_LIFETIME_MS, SLOT_MS, lastSlot, purchaseId } from "./purchase.js";
 import { checkReceipt } from "./pursuit.js";
+import { Quorum } from "./quorum.js";
 import { paysRequest, termsOf } from "./request.js";
 import { BRIEFLY_MS, Tour } from "./tour.js";
 import { isTransferId } from "./transfer.js";
@@ -93,44 +97,58 @@ export class Parent {
 
   /**
    * Returns the proven receipt of one of the ended chain's purchases, or throws a LostError, a DeclinedError or an
-   * UndecidedError. That a purchase is lost has no proof, so it takes the word of two nodes, unless only one answers.
+   * UndecidedError. That it is lost is proven, unless the chain ended before version 5 of the protocol: see UnprovenError.
    */
   async receipt(id: Hex, options: Options = {}): Promise<ProvenReceipt> {
     checkMembers(options, OPTIONS);
     if (!isTransferId(id) && lastSlot(id) - LIFETIME_SLOTS > this.base.slot) throw new LostError(id);
     const question = { id, ignore_parents: true };
-    const receipt = await this.#lookUp("kestrel_payment", question, (answer) => answer.id === id, options).catch(
-      (cause) => {
-        throw new UndecidedError(id, cause);
-      },
-    );
+    const receipt = await this.#lookUp(
+      { id },
+      "kestrel_payment",
+      question,
+      (answer) => answer.id === id,
+      options,
+    ).catch((cause) => {
+      throw new UndecidedError(id, cause);
+    });
     if (!receipt) throw new LostError(id);
     if (receipt.outcome === "declined") throw new DeclinedError(receipt);
     return receipt;
   }
 
-  /** Asks until a node proves a kept receipt, or gives nothing if enough deny one. It ignores answers that do not fit. */
+  /** Asks until a node proves a kept receipt, or the loss, which gives nothing. It ignores answers that do not fit. */
   #lookUp(
+    sought: Absentee,
     method: string,
     question: object,
     fits: (answer: Payment) => boolean,
     options: Options,
   ): Promise<ProvenReceipt | void> {
-    let [denials, doubtful] = [0, false];
+    const { closed, base } = this.#successor.genesis.parent!;
+    const provable = isProvable(
+      sought,
+      (expiry) => expiry >= (closed?.from || Infinity),
+      Math.floor(base.slot / 2) + END_MARGIN,
+    );
+    const denials = new Quorum(this.#nodes.urls);
+    let [denied, doubtful] = [false, false];
     return this.#eachNode(options, async (link, tour) => {
       const params = { ...question, proof: true, after_end: true };
       const answer = await tour.followUp<Payment>(link, method, params, BRIEFLY_MS);
       if (!fits(answer)) throw new ProofError("its answer is for another payment");
       if (answer.state === "expired") {
-        if (++denials < 2 || doubtful) throw new KestrelError("one node says that the purchase is lost");
-        return undefined;
+        if (provable) return void (await proveAbsence(tour, link, sought, link.network));
+        if (doubtful) throw new KestrelError("another node has a receipt");
+        denied = true;
+        return denials.hear(link.node, "is lost");
       }
       const shown = checkReceipt(await this.#sideOf(link, tour, answer), answer.id, answer);
       const kept = await this.keeps(shown.proof.headers[0]!, options).catch(() => void (doubtful = true));
       if (!kept) throw new ProofError("its receipt is not shown to be kept");
       return { ...shown, level: "final", chain_id: this.chainId } satisfies ProvenReceipt;
     }).catch((error) => {
-      if (denials === 0 || doubtful || options.signal?.aborted) throw error;
+      throw denied && !doubtful && !options.signal?.aborted ? new UnprovenError("is lost") : error;
     });
   }
 
@@ -218,7 +236,7 @@ export class Parent {
     if (last - LIFETIME_SLOTS <= this.base.slot) {
       const question = { request: termsOf(request), timeout_ms: BRIEFLY_MS };
       const fits = ({ receipt }: Payment) => !receipt || paysRequest(receipt, request);
-      const receipt = await this.#lookUp("kestrel_request", question, fits, options);
+      const receipt = await this.#lookUp({ request }, "kestrel_request", question, fits, options);
       if (receipt) return receipt;
     }
     throw new RequestExpiredError(true);
@@ -314,7 +332,12 @@ export async function waitInLineage(
     const kept = await findKept(parents, id, { signal });
     if (kept) return kept;
     const first = await tour
-      .read((link) => tour.call<Block>(link, "kestrel_block", { number: 1 }, BRIEFLY_MS))
+      .read(async (link) => {
+        const { anchor } = await tour.call<Block>(link, "kestrel_block", { number: 1 }, BRIEFLY_MS);
+        const { header, level } = verifyAnchor(link.network, anchor ?? { headers: [] });
+        if (level !== "final" || header.block !== 1) throw new ProofError("that is not the first block");
+        return header;
+      })
       .catch(() => {});
     throw first && lastSlot(id) - (expired ? LIFETIME_SLOTS : 0) < first.slot ? new LostError(id) : error;
   }

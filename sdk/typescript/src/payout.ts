@@ -4,7 +4,7 @@ import { randomBytes } from "@noble/hashes/utils.js";
 import type { Address, Amount, Genesis, Hex, Purchase, Records, Reason } from "./api.js";
 import { Tag, bytes20, fromHex, hash, join, millionths, toHex, u32 } from "./bytes.js";
 import type { Found } from "./confirmed.js";
-import { DeclinedError, ExpiredError, KestrelError, MalformedError, ProofError } from "./errors.js";
+import { DeclinedError, KestrelError, MalformedError, ProofError } from "./errors.js";
 import { payoutKind } from "./kinds.js";
 import { formatAmount, parseAddress } from "./money.js";
 import { isForbidden, payoutLogin } from "./login.js";
@@ -113,6 +113,8 @@ interface Payer {
   rows(keys: Hex[], notBefore: number): Promise<Records>;
   /** Pays until the purchase is locked, on a node's word. */
   pay(purchase: Purchase): Promise<unknown>;
+  /** Pays until the purchase is proven to be final. */
+  payProven(purchase: Purchase): Promise<unknown>;
   /** Whether `pay` proves each purchase after all. */
   proves: boolean;
   /** Resolves once the validators' keys prove that the purchase is paid. */
@@ -200,6 +202,9 @@ export class PayoutRun {
   readonly #name: string;
   readonly #id: Uint8Array;
   readonly #rate: number;
+  #list: Uint8Array = new Uint8Array();
+  /** Rows were sent to find out whether they are paid. */
+  #askedLedger = false;
 
   constructor(
     private readonly client: MeansCalls,
@@ -223,13 +228,20 @@ export class PayoutRun {
 
   async run(): Promise<RowResult[]> {
     const results = () => this.rows.map((row) => row.result);
+    const incomplete = (cause: unknown) =>
+      new PayoutError("incomplete", `the payout is incomplete: ${cause}`, results(), { cause });
     const state = await this.#plan();
-    if (this.options.dryRun) return this.#proveEach().then(results);
-    const list = await abortable(listOf(this.key, this.rows), this.options.signal);
+    if (this.options.dryRun) return this.#proveEach(this.#confirmByRecords).then(results);
+    const list = (this.#list = await abortable(listOf(this.key, this.rows), this.options.signal));
     // The count of paid rows lets this list take over from another. One that is too high could get a changed row paid again.
-    if (state?.list !== toHex(list)) await this.#proveEach();
+    if (state?.list !== toHex(list))
+      await this.#proveEach(this.#askLedger).catch((cause) => {
+        this.#doubtUnproven();
+        throw this.#askedLedger ? incomplete(cause) : cause;
+      });
     try {
-      await this.#payAll(join(list, u32(this.rows.filter((row) => row.proven).length)))
+      const plan = join(list, u32(this.rows.filter((row) => row.proven).length));
+      await this.#sendAll(this.#unpaid(), (row) => this.#payRow(row, plan))
         .catch(async (failure) => {
           if (!(await this.#hasRival()) || !(await this.#paidByRival())) throw failure;
         })
@@ -241,7 +253,7 @@ export class PayoutRun {
       const missing = this.rows.length - this.#paid().length;
       if (missing > 0) throw new KestrelError(`${missing} of its ${this.rows.length} rows were declined`);
     } catch (cause) {
-      throw new PayoutError("incomplete", `the payout is incomplete: ${cause}`, results(), { cause });
+      throw incomplete(cause);
     }
     return results();
   }
@@ -351,13 +363,8 @@ export class PayoutRun {
   }
 
   /** Sends no more rows once one has failed, but waits for those on their way. */
-  async #payAll(plan: Uint8Array): Promise<void> {
-    const [queue, failures] = [
-      this.#unpaid()
-        .reverse()
-        .map((row) => ({ row, attempts: ATTEMPTS })),
-      [] as unknown[],
-    ];
+  async #sendAll(rows: Row[], attempt: (row: Row) => Promise<void>): Promise<void> {
+    const [queue, failures] = [rows.map((row) => ({ row, attempts: ATTEMPTS })).reverse(), [] as unknown[]];
     // Only the worker whose turn is next has a timer, so none is left waiting after a failure.
     let [due, turn] = [0, Promise.resolve()];
     const waitUntil = async (time: number) => {
@@ -376,9 +383,9 @@ export class PayoutRun {
         if (failures.length > 0) return;
         const began = performance.now();
         try {
-          await this.#payRow(next.row, plan);
+          await attempt(next.row);
         } catch (failure) {
-          if (!(failure instanceof ExpiredError) || --next.attempts === 0) throw failure;
+          if (verdictOn(failure).why !== "expired" || --next.attempts === 0) throw failure;
           queue.push(next);
         }
         const slow = performance.now() - began > SLOW_ROW_MS;
@@ -392,9 +399,13 @@ export class PayoutRun {
     if (failures.length > 0) throw failures[0];
   }
 
-  async #payRow(row: Row, plan: Uint8Array): Promise<void> {
+  async #attempt(row: Row, plan: Uint8Array): Promise<Purchase> {
     const now = await this.client.time({ signal: this.options.signal });
-    const purchase = this.#purchase(row, plan, Math.ceil((now + PURCHASE_LIFETIME_MS) / 1000), randomSalt());
+    return this.#purchase(row, plan, Math.ceil((now + PURCHASE_LIFETIME_MS) / 1000), randomSalt());
+  }
+
+  async #payRow(row: Row, plan: Uint8Array): Promise<void> {
+    const purchase = await this.#attempt(row, plan);
     const id = purchaseId(purchase);
     try {
       await this.payer.pay(purchase);
@@ -458,19 +469,24 @@ export class PayoutRun {
     const checked = this.#checkState(paid);
     try {
       if ((await checked.catch(() => undefined)) === ownList && settled) return await this.#proveIds();
-      await this.#proveEach();
+      await this.#proveEach(this.#askLedger);
       await checked;
     } catch (failure) {
-      for (const row of this.#unproven()) row.result = { ...row.result, state: "undecided" };
+      this.#doubtUnproven();
       throw failure;
     }
+  }
+
+  #doubtUnproven(): void {
+    for (const row of this.#unproven()) row.result = { ...row.result, state: "undecided" };
   }
 
   /** Follows the proof of all rows at once, which does not say by which purchases other runs paid. It drops the ids that it cannot confirm. */
   async #proveIds(): Promise<void> {
     for (const row of this.#unproven()) row.proven = row.result.state === "paid";
     const others = this.#unproven();
-    const proving = others.length > MOST_ROWS_PROVEN ? this.#confirmByRecords(others) : this.#proveEach();
+    const proving =
+      others.length > MOST_ROWS_PROVEN ? this.#confirmByRecords(others) : this.#proveEach(this.#confirmByRecords);
     await proving.catch(() => {}); // The rows are paid all the same.
     for (const row of this.#unproven()) row.result = { state: "already_paid" };
   }
@@ -495,42 +511,71 @@ export class PayoutRun {
   }
 
   /**
-   * Proves rows by their receipts. A row's id stands for all its terms.
-   * Once one is pruned, two nodes are needed anyway, so they confirm the rest of other runs' rows. Asking every node
-   * for each of those would wait as often for one that is silent.
+   * Proves rows by their receipts, since a row's id stands for all its terms. Once one is pruned, it proves other runs'
+   * rows by their records: asking every node for each receipt would wait as often for one that is silent.
+   * It leaves them to another way if they are many, or if the nodes withhold those proofs.
    */
-  async #proveEach(): Promise<void> {
+  async #proveEach(otherwise: (rows: Row[]) => Promise<void>): Promise<void> {
     const others = this.#unproven().filter(({ result }) => result.state === "already_paid");
     // What it fails to confirm is left to the proofs.
-    if (others.length > MOST_ROWS_PROVEN) await this.#confirmByRecords(others).catch(() => {});
+    if (others.length > MOST_ROWS_PROVEN) await otherwise(others).catch(() => {});
     const [queue, failures] = [this.#unproven().values(), [] as KestrelError[]];
-    let pruned = false;
+    let [pruned, withheld] = [false, false];
+    const proveRecord = async (row: Row) => {
+      this.payer.expectFinal();
+      const read: RowReader = ([key]) => this.client.provenRecord(key!, { signal: this.options.signal });
+      const ids = withheld ? undefined : await this.#paymentsOf([row], read).catch(() => void (withheld = true));
+      row.proven = ids !== undefined && ids.get(row) === row.result.id;
+    };
     const work = async () => {
       for (const row of queue) {
         if (failures.length > 0) return;
-        if (pruned && row.result.state === "already_paid") continue;
         try {
+          if (pruned && row.result.state === "already_paid") {
+            await proveRecord(row);
+            continue;
+          }
           await withTimeout(PROOF_PATIENCE_MS, this.options.signal, (signal) =>
             this.payer.prove(row.result.id!, signal),
           );
           row.proven = true;
         } catch (failure) {
-          if (row.result.state === "already_paid" && isPruned(failure)) pruned = true;
-          else failures.push(new KestrelError(`row ${row.index + 1}: ${failure}, although a node calls it paid`));
+          if (row.result.state === "already_paid" && isPruned(failure)) {
+            pruned = true;
+            await proveRecord(row);
+          } else failures.push(new KestrelError(`row ${row.index + 1}: ${failure}, although a node calls it paid`));
         }
       }
     };
     await Promise.all(Array.from({ length: MOST_PROOFS_OPEN }, work));
     if (failures.length > 0) throw failures[0];
-    await this.#confirmByRecords(this.#unproven());
+    await otherwise(this.#unproven());
   }
 
-  /** Checks rows against the records on which two nodes agree. */
-  async #confirmByRecords(rows: Row[]): Promise<void> {
+  /**
+   * Sends rows again that a node calls paid, for a proven decline. Their plan counts no paid rows,
+   * so if the node has lied, they are paid only where they cannot repeat a row of another list.
+   */
+  #askLedger = (rows: Row[]): Promise<void> =>
+    this.#sendAll(rows, async (row) => {
+      this.#askedLedger = true;
+      const purchase = await this.#attempt(row, join(this.#list, u32(0)));
+      try {
+        await this.payer.payProven(purchase);
+        this.#note(row, { state: "paid", id: purchaseId(purchase) });
+      } catch (failure) {
+        if (!(failure instanceof DeclinedError && failure.reason === "already_paid")) throw failure;
+        row.result = { state: "already_paid" };
+      }
+      row.proven = true;
+    });
+
+  /** Checks rows against the records on which two nodes agree. That is only good for a dry run, and for the ids of rows that are proven to be paid. */
+  #confirmByRecords = async (rows: Row[]): Promise<void> => {
     const ids = await this.#paymentsOf(rows, this.payer.agreedRows);
     for (const row of rows) {
       row.proven = ids.get(row) === row.result.id;
       if (!row.proven) throw new ProofError(`only one node calls row ${row.index + 1} paid`);
     }
-  }
+  };
 }

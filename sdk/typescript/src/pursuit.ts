@@ -1,15 +1,4 @@
-import type {
-  Acceptance,
-  Block,
-  Hex,
-  Level,
-  Payment,
-  Progress,
-  ProvenReceipt,
-  Purchase,
-  Receipt,
-  Revocation,
-} from "./api.js";
+import type { Acceptance, Hex, Level, Payment, Progress, ProvenReceipt, Purchase, Receipt, Revocation } from "./api.js";
 import { NoRoom } from "./backlog.js";
 import { DENIAL_PAUSE_MS, Denials, isDenial } from "./denials.js";
 import {
@@ -17,20 +6,24 @@ import {
   DeniedError,
   ExpiredError,
   KestrelError,
+  NotSealedError,
   ProofError,
   RpcError,
   SignerError,
   StaleError,
   SupersededError,
   UndecidedError,
+  UnprovenError,
 } from "./errors.js";
+import { confirmExpiry } from "./expiry.js";
 import { Hedged, Hedger } from "./hedger.js";
 import { LEVELS, rank } from "./level.js";
-import { type Network, verifyAnchor } from "./network.js";
+import type { Network } from "./network.js";
 import type { Link } from "./nodes.js";
 import { verifyReceipt } from "./proof.js";
-import { hasEvidence, SLOT_MS, lastSlot, signPaymentAsync } from "./purchase.js";
-import { askSeal, belowSeals, checkSeals, sealFailure, sealReceipt } from "./seal.js";
+import { SLOT_MS, hasEvidence, signPaymentAsync } from "./purchase.js";
+import { Unconfirmed } from "./quorum.js";
+import { belowSeals, checkSeals, sealFailure, sealReceipt } from "./seal.js";
 import type { Signer } from "./signer.js";
 import { Tour } from "./tour.js";
 import { isTransferId } from "./transfer.js";
@@ -193,7 +186,7 @@ export class Pursuit {
     }
     if (nodes.stop) throw nodes.stop;
     if (step?.level === "revoked") return step;
-    const expired = failure?.cause instanceof ExpiredError;
+    const expired = failure?.cause instanceof ExpiredError || failure?.cause instanceof UnprovenError;
     const restart = nodes.lastRestart;
     if (this.#restart !== restart) {
       const revoked = this.#forgetUndone();
@@ -414,21 +407,21 @@ export class Pursuit {
     return this.#executed === "locked" || this.#executed === "final";
   }
 
-  /**
-   * A false "expired" would make the payer pay twice. A certificate can show that the time is up, but nothing
-   * can show that the purchase is absent. So the first such answer only sends us to the next node.
-   */
+  /** Guards against a false "expired", which would make the payer pay twice. */
   async #doubtExpiry(link: Link): Promise<Error> {
-    await seqPast(this.tour, link, lastSlot(this.id), this.#sealed);
-    this.#tooLate = true;
-    if (this.tour.absence.confirmedBy(link.node)) return new ExpiredError(this.id, this.#refusal);
-    return new KestrelError("one node says that the purchase expired");
+    await confirmExpiry(this.tour, link, { id: this.id }, this.#sealed ? "sealed" : "final").catch((failure) => {
+      this.#tooLate ||= failure instanceof Unconfirmed;
+      throw failure;
+    });
+    return new ExpiredError(this.id, this.#refusal);
   }
 
   /** Prepares the next step. Sending again without waiting for the last send's verdict is safe, and saves a second. */
   async #setBack(failure: unknown): Promise<undefined> {
     if (failure instanceof ExpiredError || failure instanceof SignerError || failure instanceof DeniedError)
       throw failure;
+    if (failure instanceof UnprovenError || (failure instanceof NotSealedError && this.tour.signal?.aborted))
+      throw new UndecidedError(this.id, failure, this.#refusal);
     const node = this.tour.node;
     try {
       if (isDenial(failure)) {
@@ -452,15 +445,6 @@ export class Pursuit {
       this.#detours++;
     }
   }
-}
-
-/** Has the node prove a final block that has reached a slot, and perhaps a sealed one too. Returns the final one's seq. */
-async function seqPast(tour: Tour, link: Link, slot: number, sealed: boolean): Promise<number> {
-  const { anchor } = await tour.followUp<Block>(link, "kestrel_block", {});
-  const { header, level } = verifyAnchor(link.network, anchor ?? { headers: [] });
-  if (level !== "final" || header.slot < slot) throw new ProofError("no final block is past the purchase's expiry");
-  if (sealed) await askSeal(tour, link, 0, slot);
-  return header.seq;
 }
 
 function saysLater(failure: unknown): failure is RpcError {

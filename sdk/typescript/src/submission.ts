@@ -1,7 +1,9 @@
 // Sends a signed act until it is final. client/act.go is its twin.
 
+import { randomBytes } from "@noble/hashes/utils.js";
+import { provesAbsence } from "./absence.js";
 import { DecodedAct } from "./act.js";
-import type { AsOf, Block, Governance, Hex, Payment, ProvenReceipt, Records } from "./api.js";
+import type { AsOf, Block, Governance, Header, Hex, Payment, ProvenReceipt, Records } from "./api.js";
 import {
   ActExpiredError,
   ActSupersededError,
@@ -11,23 +13,31 @@ import {
   ProofError,
   RpcError,
   StaleError,
+  UnprovenError,
   safeToSignAfresh,
 } from "./errors.js";
+import { proveAbsence } from "./expiry.js";
 import { freezesKey, parseFreezes } from "./freeze.js";
+import { governanceHash } from "./governance.js";
 import { verifyAnchor } from "./network.js";
 import type { Link } from "./nodes.js";
 import type { Parent } from "./parent.js";
+import { SLOT_MS, idOf } from "./purchase.js";
 import { checkReceipt } from "./pursuit.js";
+import { NEVER } from "./request.js";
 import { endOfBlock } from "./seal-proof.js";
 import { awaitSeal, checkSeals } from "./seal.js";
-import { Testimony } from "./testimony.js";
+import { Quorum } from "./quorum.js";
 import type { Tour } from "./tour.js";
+import { sleep } from "./wait.js";
 
 /** How long a node is asked to wait for the act to become final. */
 const HOLD_MS = 3000;
 const WRAPPING_LIFETIME_MS = 30_000;
 /** Gives the act a moment in case the one before it is still on its way. */
 const EARLY_TRIES = 3;
+/** How often a state and its proof may be of different blocks, as they are while acts keep executing. */
+const STATE_TRIES = 5;
 
 /** How a submitted act took effect: through a send that this call saw accepted, or otherwise. */
 export type Submitted = { repeat: false; receipt: ProvenReceipt } | { repeat: true };
@@ -58,12 +68,14 @@ export class Submission {
   #attempts = 0;
   #early = 0;
   /** The nodes that say so without a receipt. */
-  #tookEffect: Testimony | undefined;
+  #tookEffect: Quorum | undefined;
   /** Some node has reported it used. */
   #used = false;
 
   /** The final receipt of whichever act has used the version. */
   #grounds: ProvenReceipt | undefined;
+  /** It signs the root of the latest state that is proven. */
+  #provenAt: Header | undefined;
 
   constructor(
     readonly tour: Tour,
@@ -73,12 +85,15 @@ export class Submission {
     readonly parent?: Parent,
   ) {}
 
-  /** Is `run`, but waits until the outcome is sealed. One without a receipt is a node's word about its final state. */
+  /** Is `run`, but waits until the outcome is sealed. One without a proof is the nodes' word about their final state. */
   async runSealed(): Promise<Submitted> {
     const { tour } = this;
     await checkSeals(tour);
     const seal = async () =>
-      awaitSeal(tour, this.#grounds ? endOfBlock(this.#grounds) : (await tour.nodes.statusOf(tour.node)).final);
+      awaitSeal(
+        tour,
+        this.#grounds ? endOfBlock(this.#grounds) : (this.#provenAt ?? (await tour.nodes.statusOf(tour.node)).final),
+      );
     const done = await this.run().catch(async (failure) => {
       if (failure instanceof ActSupersededError || safeToSignAfresh(failure)) await seal();
       throw failure;
@@ -93,7 +108,7 @@ export class Submission {
         return await this.#attempt(await this.tour.link());
       } catch (failure) {
         const early = failure instanceof RpcError && failure.reason === "act_too_early";
-        if (failure instanceof ActSupersededError) throw failure;
+        if (failure instanceof ActSupersededError || failure instanceof UnprovenError) throw failure;
         if (safeToSignAfresh(failure) || (early && ++this.#early === EARLY_TRIES)) throw failure;
         await this.tour.recover(failure);
       }
@@ -127,9 +142,10 @@ export class Submission {
   /** Finds the fate of an ended chain's act. The successor has inherited the versions, so one that is unused here was not used up to the base. */
   async #recall(link: Link, parent: Parent): Promise<Submitted> {
     const { subject, version, digest } = this.act;
-    if (((await this.#latest(link, 0))?.version ?? 0) <= version) {
-      if (this.#confirmUnused()) throw new LostError(digest);
-      throw new KestrelError("one node says that the act is lost");
+    const { latest, proven } = await this.#stateAfter(link, 0, 0);
+    if ((latest?.version ?? 0) <= version) {
+      if (!proven) this.#confirmUnused("is lost");
+      throw new LostError(digest);
     }
     try {
       return await this.#fate(link);
@@ -147,18 +163,21 @@ export class Submission {
       return this.#conclude(link, await this.tour.followUp<Payment>(link, "kestrel_act", { subject, version }));
     } catch (failure) {
       if (!(failure instanceof RpcError && failure.reason === "pruned")) throw failure;
-      // The state still knows each subject's latest act. That is only a node's word, so it takes two, and cannot justify another act.
-      const latest = await this.#latest(link, 0);
-      this.#tookEffect ??= new Testimony(this.tour.nodes.urls);
-      if (latest?.last === this.act.digest && latest.took_effect && this.#tookEffect.confirmedBy(this.tour.node))
-        return { repeat: true };
-      throw failure;
+      // The state still knows each subject's latest act.
+      const { latest, proven } = await this.#stateAfter(link, 0, 0);
+      this.#tookEffect ??= new Quorum(this.tour.nodes.urls);
+      if (latest?.last !== this.act.digest || !latest.took_effect) throw failure;
+      try {
+        if (!proven) this.#tookEffect.hear(this.tour.node, "took effect");
+      } catch {
+        throw failure;
+      }
+      return { repeat: true };
     }
   }
 
   /**
    * Checks a lane's claim that the deadline has passed, because an earlier send may still be on its way into a block.
-   * A certificate can show that the time is up, but not that the version is unused. So it takes two such answers.
    */
   async #doubtLateness(link: Link): Promise<Submitted> {
     const { anchor } = await this.tour.followUp<Block>(link, "kestrel_block", {});
@@ -166,14 +185,40 @@ export class Submission {
     if (level !== "final" || header.slot < 2 * this.act.deadline - 1) {
       throw new ProofError("no final block is past the act's deadline");
     }
-    if (((await this.#latest(link, header.seq))?.version ?? 0) > this.act.version) return this.#fate(link);
-    if (this.#confirmUnused()) throw new ActExpiredError();
-    throw new KestrelError("one node says that the act's deadline passed before it executed");
+    const { latest, proven } = await this.#stateAfter(link, header.seq, this.act.deadline);
+    if ((latest?.version ?? 0) > this.act.version) return this.#fate(link);
+    if (!proven) this.#confirmUnused("expired");
+    throw new ActExpiredError();
   }
 
-  /** Notes the present node's report that the version is unused, and says whether to believe it now. No node may have said otherwise. */
-  #confirmUnused(): boolean {
-    return this.tour.absence.confirmedBy(this.tour.node) && !this.#used;
+  /** Notes the present node's report that the version is unused, and throws unless that is to be believed. No node may have said otherwise. */
+  #confirmUnused(claim: UnprovenError["claim"]): void {
+    this.tour.absence.hear(this.tour.node, claim);
+    if (this.#used) throw new KestrelError("the nodes differ on whether the act's version is used");
+  }
+
+  /**
+   * Returns the latest use of the act's subject, and whether that is proven to be final and past a second. Any proof of
+   * absence holds the state's hash. A case's version is in a record instead, and the lack of a record has no proof.
+   */
+  async #stateAfter(link: Link, seq: number, second: number) {
+    const provable = !this.act.caseOf && provesAbsence(link.network, NEVER - 1);
+    for (let tries = 0; tries < STATE_TRIES && provable; tries++) {
+      if (tries > 0) await sleep(SLOT_MS, this.tour.signal);
+      const { slot } = await this.tour.followUp<Block>(link, "kestrel_block", {});
+      const recent = Math.max(second, Math.floor((slot + 1) / 2));
+      const { state, headers } = await proveAbsence(
+        this.tour,
+        link,
+        { id: idOf(recent, randomBytes(32)) },
+        link.network,
+      );
+      const governance = await askGovernance(this.tour, link, seq);
+      if (!headers[0] || governanceHash(governance) !== state?.governance) continue;
+      this.#provenAt = headers[0];
+      return { latest: governance.versions.find((v) => v.subject === this.act.subject), proven: true };
+    }
+    return { latest: await this.#latest(link, seq), proven: false };
   }
 
   async #latest(link: Link, seq: number) {

@@ -1,19 +1,14 @@
 // Finding out whether anybody paid a request. The shop does not know the payer, so it asks by the request's terms.
 
 import type { Hex, Level, Payment, PaymentRequest, ProvenReceipt, RecordedReceipt, RequestReceipt } from "./api.js";
-import {
-  KestrelError,
-  ProofError,
-  RequestCancelledError,
-  RequestExpiredError,
-  RpcError,
-  StaleError,
-} from "./errors.js";
+import { ProofError, RequestExpiredError, RpcError, StaleError, UnprovenError } from "./errors.js";
+import { confirmExpiry } from "./expiry.js";
 import { type Link, isLeftBehind } from "./nodes.js";
 import { LONGEST_LIFETIME_MS } from "./purchase.js";
 import { checkReceipt } from "./pursuit.js";
+import { Unconfirmed } from "./quorum.js";
 import { attemptsRequest } from "./request.js";
-import { askSeal, belowSeals, checkSeals } from "./seal.js";
+import { belowSeals, checkSeals } from "./seal.js";
 import type { Tour } from "./tour.js";
 import { decide } from "./verdict.js";
 import { Moved } from "./watch.js";
@@ -24,9 +19,6 @@ const HOLD_MS = 10_000;
 /** That of a wallet's question, which a node would hold for as long as the request is open, also after a revocation. */
 const BRIEF_HOLD_MS = 500;
 
-/** How long after a link's expiry the ledger still knows who paid it. */
-const REQUEST_MEMORY_MS = 14 * 86_400_000;
-
 /** Asks who has paid a request. */
 export interface RequestQuestion {
   request: PaymentRequest;
@@ -34,8 +26,6 @@ export interface RequestQuestion {
   onDeclined?: (receipt: ProvenReceipt) => void;
   /** Ends the wait with StillOpen once a current node that has reached this seq knows of no payment. */
   openAt?: number;
-  /** Allows reading the payee's payments instead, if no node in reach can look a plain request up. */
-  replay?: boolean;
 }
 
 /** Nobody has paid the request yet. */
@@ -47,6 +37,8 @@ export class Till {
   #lastDecline: Hex | undefined;
   /** The latest answer had a payment below the level. */
   #rising = false;
+  /** A node has called it expired without a proof. */
+  #suspected = false;
 
   constructor(
     private readonly tour: Tour,
@@ -95,25 +87,26 @@ export class Till {
     const question = { request, wait, timeout_ms, proof: true, ...declines };
     const link = await this.tour.link();
     const answer = await this.tour.call<Payment>(link, "kestrel_request", question, timeout_ms);
-    if (answer.state === "expired" && level === "sealed") await askSeal(this.tour, link, 0, 2 * request.expiry - 1);
     // A payer is left to its attempt, whose decline is proven anyway.
     if (answer.state === "cancelled") throw openAt === undefined ? await this.cancelled(answer.id) : new StillOpen();
-    const receipt = this.#judge(link, answer);
+    const receipt = await this.#judge(link, answer);
     this.tour.absence.clear();
     this.tour.served();
     return receipt;
   }
 
-  #judge(link: Link, answer: Payment): ProvenReceipt | undefined {
+  async #judge(link: Link, answer: Payment): Promise<ProvenReceipt | undefined> {
+    const { request, level, openAt } = this.question;
     const { seq, stale } = answer.as_of;
     // A stale node may be on an abandoned branch, so the others are asked first.
     if (answer.state === "expired" && (!stale || (this.tour.laps > 0 && !isLeftBehind(link, seq, stale)))) {
+      await confirmExpiry(this.tour, link, { request }, level);
       throw new RequestExpiredError();
     }
-    const { request, openAt } = this.question;
     if (answer.state === "pending" && !stale) {
       if (openAt === undefined) return undefined;
-      throw seq >= openAt ? new StillOpen() : new StaleError();
+      if (!(seq >= openAt)) throw new StaleError();
+      throw new StillOpen();
     }
     if (!answer.receipt) throw new StaleError();
     const receipt = checkReceipt(link.network, answer.id, answer);
@@ -123,23 +116,15 @@ export class Till {
     return receipt;
   }
 
-  /** Throws a node's no if that is to be believed, and otherwise turns to the next node. */
-  async #doubt(no: Error): Promise<undefined> {
-    const { tour } = this;
-    const { suspected } = tour.absence;
-    const { since, expiry } = this.question.request;
-    // A node that calls a link pruned has a record of its payment.
-    const allCanTell = !!since && (tour.nodes.clock.now() ?? 0) < expiry * 1000 + REQUEST_MEMORY_MS;
-    if (tour.absence.confirmedBy(tour.node, allCanTell)) throw tour.nodes.stop ?? no;
-    if (suspected) await tour.recover(new KestrelError("only one node says that nobody has paid the request"));
-    else tour.node = (tour.node + 1) % tour.nodes.count; // Requests often expire, which is no fault of the node.
-  }
-
   async #setBack(failure: unknown): Promise<RecordedReceipt | undefined> {
     const [{ tour }, { since, expiry }] = [this, this.question.request];
     if (failure instanceof Moved) return void (tour.node = failure.node);
-    if (failure instanceof StillOpen || failure instanceof RequestCancelledError) throw tour.nodes.stop ?? failure;
-    if (failure instanceof RequestExpiredError) return this.#doubt(failure);
+    if ([StillOpen, RequestExpiredError, UnprovenError].some((end) => failure instanceof end))
+      throw tour.nodes.stop ?? failure;
+    if (failure instanceof Unconfirmed && !this.#suspected) {
+      this.#suspected = true;
+      return void (tour.node = (tour.node + 1) % tour.nodes.count); // Requests often expire, which is no fault of the node.
+    }
     const pruned = failure instanceof RpcError && failure.reason === "pruned";
     if (since && pruned) {
       const proven = await this.recorded().catch(() => undefined); // Another node may have the block.

@@ -1,4 +1,4 @@
-import { Testimony } from "./testimony.js";
+import { Quorum } from "./quorum.js";
 import type { Anchor, AsOf, Block, Header, Hex, Status } from "./api.js";
 import type { Room } from "./backlog.js";
 import { bytes32 } from "./bytes.js";
@@ -35,8 +35,8 @@ export class Tour {
   onPruned: "ask all" | "ask those in reach" | "keep asking" = "ask all";
   /** The operation is of use even if the chain has ended. */
   afterEnd = false;
-  /** The nodes that say that what it looks for never executed. */
-  readonly absence: Testimony;
+  /** The nodes that say that what it looks for never executed, if that has no proof. */
+  readonly absence: Quorum;
   readonly #poll: Poll;
   #refusals = 0;
   #backedUp = 0;
@@ -50,7 +50,7 @@ export class Tour {
   ) {
     nodes.recall();
     this.node = nodes.advisor.best();
-    this.absence = new Testimony(nodes.urls);
+    this.absence = new Quorum(nodes.urls);
     this.#poll = new Poll(nodes.count);
   }
 

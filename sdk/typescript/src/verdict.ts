@@ -1,11 +1,11 @@
 // What a client may conclude about a payment. It is Go's internal/verdict, and both play that package's cases.txt.
 
 import type { Level } from "./api.js";
-import { DeclinedError, DeniedError, ExpiredError, RequestPaidError, UndecidedError } from "./errors.js";
+import { DeclinedError, DeniedError, ExpiredError, RequestPaidError, UndecidedError, UnprovenError } from "./errors.js";
 import { UnfencedDecline } from "./fence.js";
 import { rank } from "./level.js";
 
-/** What a client has checked against the validators' keys, apart from a denial, which decides nothing. */
+/** What a client has checked against the validators' keys, apart from a denial and a claim of an expiry. */
 export interface Evidence {
   /** The level that the caller waits for. */
   wanted: Level;
@@ -16,6 +16,8 @@ export interface Evidence {
   looseId?: boolean;
   /** The level of the proof that it never executed and never will. */
   absent?: Level;
+  /** One node calls it expired, and nothing can confirm that. */
+  saidExpired?: boolean;
   /** Nodes refuse its key. Any of them may have passed the payment on, or may do so later. */
   denied?: boolean;
   /** Another attempt at the same request or hold may still execute. */
@@ -32,7 +34,8 @@ export interface Verdict {
 }
 
 /** Weighs the evidence. A receipt outweighs all else. */
-export function decide({ wanted, receipt, rival, looseId, absent, denied, othersOpen }: Evidence): Verdict {
+export function decide(evidence: Evidence): Verdict {
+  const { wanted, receipt, rival, looseId, absent, saidExpired, denied, othersOpen } = evidence;
   /** Gives a verdict that is proven at one level, and could be taken back below another. */
   const once = (proven: Level, lasting: Level, verdict: Verdict): Verdict => {
     const needed = rank(wanted) > rank(lasting) ? wanted : lasting;
@@ -40,6 +43,7 @@ export function decide({ wanted, receipt, rival, looseId, absent, denied, others
   };
   const answer = othersOpen ? "undecided" : "no";
   if (!receipt && absent) return once(absent, "final", { answer, why: "expired" });
+  if (!receipt && saidExpired) return { answer: "undecided", why: "expired" };
   if (!receipt) return denied ? { answer: "undecided", why: "denied" } : { answer: "undecided", await: wanted };
   // Until it is locked, a revocation could let ours through. After that no other attempt can pay either.
   if (rival) return once(receipt.level, "locked", { answer: "no", why: "rival" });
@@ -59,6 +63,7 @@ export function verdictOn(error: unknown): Verdict {
   return decide({
     wanted,
     absent: error instanceof ExpiredError ? wanted : undefined,
+    saidExpired: error instanceof UndecidedError && error.cause instanceof UnprovenError,
     denied: error instanceof DeniedError,
   });
 }

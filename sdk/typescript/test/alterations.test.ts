@@ -7,31 +7,9 @@ import * as sdk from "../src/index.js";
 import { DecodedAct } from "../src/act.js";
 import { Connection } from "../src/connection.js";
 import { LATEST_PROTOCOL } from "../src/network.js";
+import { alterations } from "./alterations.js";
 import { Devnet } from "./devnet.js";
 import { type Script, refusal, serve } from "./scripted.js";
-
-/** Yields, with names, copies of a JSON value in which one member is left out, emptied, retyped, changed or added. */
-function* alterations(value: any): Generator<[string, any]> {
-  for (const other of [null, {}, [], [value]]) yield [` as ${JSON.stringify(other).slice(0, 4)}`, other];
-  if (Array.isArray(value)) {
-    yield [" as an object", { ...value }];
-    for (const [at, item] of value.entries()) {
-      for (const [how, altered] of alterations(item))
-        yield [`.${at}${how}`, value.map((v, i) => (i === at ? altered : v))];
-    }
-  } else if (typeof value === "object") {
-    yield [" with a level", { ...value, level: "sealed" }];
-    yield [" with a chain", { ...value, chain_id: `0x${"1".repeat(64)}` }];
-    for (const name in value) {
-      yield [`.${name} left out`, { ...value, [name]: undefined }];
-      for (const [how, altered] of alterations(value[name])) yield [`.${name}${how}`, { ...value, [name]: altered }];
-    }
-  } else {
-    const stem = `${value}`.slice(0, -1);
-    const others = typeof value === "string" ? [`${stem}1`, `${stem}2`, 1] : [value + 1, 2 ** 50, `${value}`, !value];
-    for (const other of others) yield [` as ${JSON.stringify(other)}`, other];
-  }
-}
 
 /** Yields each error that the library tells apart, and every alteration of one. */
 function* inventedErrors(as_of: object): Generator<[string, any]> {
@@ -114,6 +92,7 @@ test("no altered member of an answer is believed", { timeout: 1_200_000 }, async
   ];
   const { proof } = await keep("payment", { id, ...final });
   await keep("payment", { id: unsent, ...final }, "expiry");
+  await keep("absence", { id: unsent });
   await keep("seal", { seq: proof.headers.find((h: sdk.Header) => h.closes).seq, timeout_ms: 10_000 });
   await keep("request", { request, ...final });
   await keep("balance", { account: key.address, ...read });
@@ -168,7 +147,7 @@ test("no altered member of an answer is believed", { timeout: 1_200_000 }, async
     send: (client, options) => client.pay(key, purchase, options),
     payment: (client, options) => client.wait(id, options),
     expiry: expired,
-    block: expired,
+    absence: expired,
     request: (client, options) => client.waitForRequest(request, options),
     act: (client, options) => client.submit(issue, options),
     balance: (client, options) => client.provenBalance(key.address, options),

@@ -7,7 +7,7 @@ import { Client, ExpiredError, RpcError, purchaseId } from "../src/index.js";
 import type { Nodes } from "../src/nodes.js";
 import { lastSlot } from "../src/purchase.js";
 import { Tour } from "../src/tour.js";
-import { accepted, as_of, connect, finalBlock, serve, settled } from "./scripted.js";
+import { accepted, as_of, connect, finalBlock, serve, settled, twice } from "./scripted.js";
 import { payer, purchase } from "./vectors.js";
 
 // Without hedging or a timeout, only the bound on a connection's queue can get these purchases past the first node.
@@ -78,11 +78,14 @@ test("purchases that are cut off everywhere take turns until a node accepts one"
 
 test("a purchase that never finds room ends as expired", async (t) => {
   const last = lastSlot(purchaseId(purchase(0)));
-  const client = await connect(t, {
-    kestrel_status: () => ({ lane: 0, slot: last + 1, as_of }),
-    kestrel_payment: ({ id }) => ({ id, state: "expired", as_of }),
-    kestrel_block: () => finalBlock(last),
-  });
+  const client = await connect(
+    t,
+    ...twice({
+      kestrel_status: () => ({ lane: 0, slot: last + 1, as_of }),
+      kestrel_payment: ({ id }) => ({ id, state: "expired", as_of }),
+      kestrel_block: () => finalBlock(last),
+    }),
+  );
   t.mock.method(Backlog.prototype, "room", () => "backed up");
   await assert.rejects(client.pay(payer, purchase(0), { signal: AbortSignal.timeout(10_000) }), ExpiredError);
 });

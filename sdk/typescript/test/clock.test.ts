@@ -12,6 +12,7 @@ import {
   refusal,
   serve,
   testBothModes,
+  twice,
 } from "./scripted.js";
 import { order, payer } from "./vectors.js";
 
@@ -110,12 +111,15 @@ test("connect waits for a node that is stale for a moment, so that prepare works
 // A virtual machine that is paused has all its clocks stopped, so only the chain can tell it.
 testBothModes("a purchase that expired during an unnoticed sleep ends, and sets the clock", async (t, { connect }) => {
   const clocks = stopClocks(t);
-  const client = await connect(t, {
-    ...clocks.node,
-    kestrel_send: refusal("expired", "never"),
-    kestrel_payment: ({ id }) => ({ id, state: "expired", as_of }),
-    kestrel_block: () => finalBlock(clocks.slot()),
-  });
+  const client = await connect(
+    t,
+    ...twice({
+      ...clocks.node,
+      kestrel_send: refusal("expired", "never"),
+      kestrel_payment: ({ id }) => ({ id, state: "expired", as_of }),
+      kestrel_block: () => finalBlock(clocks.slot()),
+    }),
+  );
   const late = client.prepare(order);
   clocks.move({ chain: HOUR });
   await assert.rejects(client.pay(payer, late, { signal: AbortSignal.timeout(10_000) }), sdk.ExpiredError);

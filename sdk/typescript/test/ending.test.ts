@@ -48,7 +48,7 @@ const succeeding = (served = genesis): Script => ({
   kestrel_network: (params, node) =>
     params.successor ? { genesis: served } : refusal("successor_chain", "never")(params, node),
   kestrel_payment: refusal("pruned", "elsewhere"),
-  kestrel_block: () => ({ slot: base.slot + 1000, level: "final" }),
+  kestrel_block: () => finalBlock(base.slot + 1000, new sdk.Network(served)),
 });
 
 async function adopt(t: TestContext, ...parents: Script[]): Promise<sdk.Client> {
@@ -124,7 +124,7 @@ test("a node that runs on is not believed once another has served the successor"
 });
 
 test("after adopting, an old purchase or request is kept or lost, and is never sent", async (t) => {
-  const client = await adopt(t, ended());
+  const client = await adopt(t, ended(), ended());
   const ways = [
     (old: sdk.Purchase) => client.pay(payer, client.purchaseFor(old, old.payer), patiently()),
     async (old: sdk.Purchase) => (await client.track(payer, old, patiently()).next()).value as sdk.ProvenReceipt,

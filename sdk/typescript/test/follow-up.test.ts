@@ -22,7 +22,7 @@ const limited = (retry_after_ms: number) => ({
 
 type Script = Record<string, (params: any) => unknown>;
 
-/** Works at a node where each costly call overdraws the rate by a second. */
+/** Works at two nodes where each costly call overdraws the rate by a second. */
 async function atAModestRate<T>(
   t: TestContext,
   script: Script,
@@ -36,20 +36,20 @@ async function atAModestRate<T>(
     kestrel_send: refusal("expired", "never") as () => unknown,
     ...script,
   };
-  let spentUntil = 0;
-  const url = clock.listen((socket) =>
-    socket.on("message", (text) => {
-      const { id, method, params } = JSON.parse(`${text}`);
-      try {
-        if (clock.now < spentUntil) throw limited(Math.floor(spentUntil - clock.now));
-        if (method !== "kestrel_send" && method !== "kestrel_status") spentUntil = clock.now + 1000;
-        socket.send(JSON.stringify({ id, result: methods[method]!(params) }));
-      } catch (error) {
-        socket.send(JSON.stringify({ id, error }));
-      }
-    }),
-  );
-  const client = await clock.until(Client.connect({ urls: [url] }));
+  const listen = (spentUntil = 0) =>
+    clock.listen((socket) =>
+      socket.on("message", (text) => {
+        const { id, method, params } = JSON.parse(`${text}`);
+        try {
+          if (clock.now < spentUntil) throw limited(Math.floor(spentUntil - clock.now));
+          if (method !== "kestrel_send" && method !== "kestrel_status") spentUntil = clock.now + 1000;
+          socket.send(JSON.stringify({ id, result: methods[method]!(params) }));
+        } catch (error) {
+          socket.send(JSON.stringify({ id, error }));
+        }
+      }),
+    );
+  const client = await clock.until(Client.connect({ urls: [listen(), listen()] }));
   const timeout = new AbortController();
   clock.after(60_000, () => timeout.abort());
   try {

@@ -152,6 +152,7 @@ async function call(client: Client, urls: string[], verb: string, [from, until, 
   } catch (error) {
     if (error instanceof StaleError) return "stale";
     if (error instanceof ResetError) return `reset ${error.position.seq}`;
+    if (/no second node/.test(`${error}`)) return "unproven";
     return error instanceof ExpiredError ? "expired" : /pruned/.test(`${error}`) ? "pruned" : `${error}`;
   }
 }

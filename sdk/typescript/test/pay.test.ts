@@ -14,6 +14,7 @@ import {
   serve,
   settled,
   testBothModes,
+  twice,
 } from "./scripted.js";
 import { order, network, payer, purchase, vectors } from "./vectors.js";
 
@@ -148,7 +149,11 @@ describe("after a provisional receipt, track", { concurrency: true }, () => {
     testBothModes(name, async (t, { connect }) => {
       const script = { ...honest([], ...answers), kestrel_block: () => finalBlock(lastSlot) };
       const steps: string[] = [];
-      const client = await connect(t, provisionalUntilShown(steps, script));
+      const client = await connect(
+        t,
+        provisionalUntilShown(steps, script),
+        ...(expected.endsWith("ExpiredError") ? [script] : []),
+      );
       try {
         for await (const { level } of client.track(payer, purchase(0))) steps.push(level);
       } catch (error) {
@@ -204,10 +209,14 @@ describe("a node that calls a purchase expired", { concurrency: true }, () => {
     kestrel_payment: () => says("expired"),
     kestrel_block: () => finalBlock(slot),
   });
-  test("is believed if another agrees, or no other has the history", async (t) => {
-    for (const other of [expired(lastSlot), { kestrel_payment: refusal("pruned", "elsewhere") }]) {
-      const client = await connect(t, expired(lastSlot), other);
-      await assert.rejects(client.wait(id), (error) => error instanceof sdk.ExpiredError && sdk.safeToPayAfresh(error));
+  test("is believed if another agrees", async (t) => {
+    const client = await connect(t, ...twice(expired(lastSlot)));
+    await assert.rejects(client.wait(id), (error) => error instanceof sdk.ExpiredError && sdk.safeToPayAfresh(error));
+  });
+  test("ends the wait, and is not believed, if no other can tell", async (t) => {
+    for (const others of [[], [{ kestrel_payment: refusal("pruned", "elsewhere") }]]) {
+      const error = await (await connect(t, expired(lastSlot), ...others)).wait(id).catch((failure) => failure);
+      assert.ok(error instanceof sdk.UndecidedError && error.cause instanceof sdk.UnprovenError);
     }
   });
   test("is not believed if another has the receipt", async (t) => {
@@ -257,12 +266,15 @@ const soon = () => ({ signal: AbortSignal.timeout(20_000) });
 
 test("a purchase that is always refused ends as expired", async (t) => {
   for (const kestrel_send of [refusal("overflow", "never"), refusal("cut_off", "elsewhere")]) {
-    const client = await connect(t, {
-      kestrel_status: () => ({ lane: 0, slot: lastSlot + 2, as_of }),
-      kestrel_send,
-      kestrel_payment: () => says("expired"),
-      kestrel_block: () => finalBlock(lastSlot),
-    });
+    const client = await connect(
+      t,
+      ...twice({
+        kestrel_status: () => ({ lane: 0, slot: lastSlot + 2, as_of }),
+        kestrel_send,
+        kestrel_payment: () => says("expired"),
+        kestrel_block: () => finalBlock(lastSlot),
+      }),
+    );
     await assert.rejects(client.pay(payer, purchase(0), soon()), sdk.ExpiredError);
   }
 });

@@ -76,14 +76,21 @@ test("a payout that began under another form of its id is not paid again", async
 const anyRows = async (keys: string[]) => ({ records: keys.map((key) => ({ key, value: toHex(new Uint8Array(24)) })) });
 const begun = { records: async ([name]: string[]) => (name!.startsWith("0x05") ? paidInFull : unbegun), rows: anyRows };
 
-test("rows that no node can prove take the word of two", async () => {
-  const among = (names: string[], liars: number) => (keys: sdk.Hex[]) =>
-    agreedRecords(names, keys, async (node) => (node < liars ? anyRows(keys) : unbegun) as any);
-  const paidLongAgo = { ...begun, prove: pruned };
-  assert.equal((await payOut({ ...paidLongAgo, agreedRows: among(["a", "b"], 2) }))[0]!.state, "already_paid");
-  await assert.rejects(payOut({ ...paidLongAgo, agreedRows: among(["a", "b"], 1) }), /two nodes/);
-  await assert.rejects(payOut({ ...paidLongAgo, agreedRows: among(["a", "a", "b"], 2) }), /two nodes/);
-  await assert.rejects(payOut({ ...paidLongAgo, agreedRows: among(["a", "b", "c"], 1) }), sdk.ProofError);
+test("rows that no node can prove take the ledger's decline, or in a dry run the word of two", async () => {
+  const paidLongAgo = { ...begun, prove: pruned, agreedRows: anyRows };
+  const decline = (reason: sdk.Reason) => () => Promise.reject(new sdk.DeclinedError({ reason } as sdk.ProvenReceipt));
+  assert.deepEqual(await payOut({ ...paidLongAgo, payProven: decline("already_paid") }), [{ state: "already_paid" }]);
+  await assert.rejects(payOut({ ...paidLongAgo, payProven: decline("payout_changed") }), isUndecided);
+
+  const dryRun = (names: string[], liars: number) => {
+    const agreedRows = (keys: sdk.Hex[]) =>
+      agreedRecords(names, keys, async (node) => (node < liars ? anyRows(keys) : unbegun) as any);
+    return payOut({ ...paidLongAgo, agreedRows }, { dryRun: true });
+  };
+  assert.equal((await dryRun(["a", "b"], 2))[0]!.state, "already_paid");
+  await assert.rejects(dryRun(["a", "b"], 1), /two nodes/);
+  await assert.rejects(dryRun(["a", "a", "b"], 2), /two nodes/);
+  await assert.rejects(dryRun(["a", "b", "c"], 1), sdk.ProofError);
 });
 
 test("another list's number and total prove no row", async () => {

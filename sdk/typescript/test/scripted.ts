@@ -38,12 +38,12 @@ export function settled(level: Level, index = 0) {
 }
 
 /** A final block of this slot, truly certified. */
-export function finalBlock(slot: number): { anchor: Anchor } {
+export function finalBlock(slot: number, of = network): { anchor: Anchor } {
   const keys: Key[] = vectors.keys.validators.map((v: { seed: string }) => Key.fromSeed(v.seed));
   const header: Header = { ...vectors.headers[1].header, slot };
   header.hash = headerHash(header);
-  header.signature = toHex(keys[(header.term % 256) - 1]!.sign(proposalDigest(network, header)));
-  const votes = keys.map((key, voter) => ({ voter, signature: toHex(key.sign(voteDigest(network, header))) }));
+  header.signature = toHex(keys[(header.term % 256) - 1]!.sign(proposalDigest(of, header)));
+  const votes = keys.map((key, voter) => ({ voter, signature: toHex(key.sign(voteDigest(of, header))) }));
   return {
     anchor: { headers: [header], certificate: { term: header.term, seq: header.seq, hash: header.hash, votes } },
   };
@@ -56,7 +56,6 @@ export async function serve(t: TestContext, lane: number, script: Script): Promi
     kestrel_network: () => vectors.genesis,
     kestrel_status: () => ({ lane, slot: vectors.headers[0].header.slot, as_of }),
     kestrel_block: () => finalBlock(toldSlot),
-    kestrel_request: refusal("no_method", "never"), // as in the previous release
     ...script,
   };
   const server = new WebSocketServer({ host: "127.0.0.1", port: 0 });
@@ -93,6 +92,9 @@ function connector(config: { hedge?: boolean }) {
 
 /** Returns a client of one node for each script, with the default settings. */
 export const connect = connector({});
+
+/** The vectors' chain is of a version without proofs of absence, so an expiry takes two nodes. */
+export const twice = (script: Script): Script[] => [script, script];
 
 /** Is `connect` for a test that rules out any extra send. A slow machine could otherwise cause one. */
 export const connectWithoutHedging = connector({ hedge: false });

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import "../src/index.js";
-import { Testimony } from "../src/testimony.js";
+import { Quorum } from "../src/quorum.js";
 import type { DecodedAct } from "../src/act.js";
 import { LostError, RpcError } from "../src/errors.js";
 import type { Parent } from "../src/parent.js";
@@ -13,7 +13,7 @@ function recall(...answers: [node: number, version: number, last?: string][]) {
   const subject = "money of somebody";
   const tour = {
     nodes: { urls: ["http://a", "http://b"] },
-    absence: new Testimony(["http://a", "http://b"]),
+    absence: new Quorum(["http://a", "http://b"]),
     get node() {
       return answers[0]![0];
     },
@@ -25,7 +25,7 @@ function recall(...answers: [node: number, version: number, last?: string][]) {
         as_of: { seq: 1 },
       };
     },
-    link: async () => ({}),
+    link: async () => ({ network: { committees: [] } }),
     async recover() {
       answers.shift();
       if (!answers.length) throw new Error("undecided");

@@ -1,13 +1,14 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { type ProvenReceipt, RequestExpiredError } from "../src/index.js";
-import { as_of, connect, inTurn, refusal, settled } from "./scripted.js";
+import { as_of, connect, finalBlock, inTurn, refusal, settled } from "./scripted.js";
 import { payer, purchase } from "./vectors.js";
 
 const [pending, expired] = [
   { state: "pending", as_of },
   { state: "expired", as_of },
 ];
+const callsItExpired = { kestrel_request: () => expired, kestrel_block: () => finalBlock(2 * purchase(0).expiry) };
 
 test("a till waits until the request is paid at its level", async (t) => {
   const client = await connect(t, { kestrel_request: inTurn(pending, settled("provisional"), settled("locked")) });
@@ -17,9 +18,15 @@ test("a till waits until the request is paid at its level", async (t) => {
 test("a till hears of a decline once, and goes on waiting", async (t) => {
   const [declined, heard, after] = [settled("provisional", 1), [] as ProvenReceipt[], [] as unknown[]];
   const answer = inTurn(declined, settled("final", 1), expired);
-  const client = await connect(t, {
-    kestrel_request: (params, node) => (after.push(params.after_decline), answer(params, node)),
-  });
+  const kestrel_block = () => finalBlock(2 * purchase(1).expiry);
+  const client = await connect(
+    t,
+    {
+      kestrel_request: (params, node) => (after.push(params.after_decline), answer(params, node)),
+      kestrel_block,
+    },
+    { ...callsItExpired, kestrel_block },
+  );
   await assert.rejects(
     client.waitForRequest(purchase(1), { onDeclined: (receipt) => heard.push(receipt) }),
     RequestExpiredError,
@@ -42,7 +49,7 @@ test("a till takes neither a stale node's no, nor a short history, for an answer
 });
 
 test("a node cannot pass another payment off as a request's", async (t) => {
-  const honest = { kestrel_request: () => expired };
+  const honest = callsItExpired;
   const client = await connect(t, { kestrel_request: () => settled("final") }, honest, honest);
   await assert.rejects(client.waitForRequest({ ...purchase(0), reference: "another" }), RequestExpiredError);
 });
@@ -51,8 +58,8 @@ test("a till asks the next node if a link's block is pruned and its record is pr
   const client = await connect(
     t,
     { kestrel_request: refusal("pruned", "elsewhere"), kestrel_records: refusal("forbidden", "never") },
-    { kestrel_request: () => expired },
-    { kestrel_request: () => expired },
+    callsItExpired,
+    callsItExpired,
   );
   const link = { ...purchase(0), salt: "0x6b72020000000001", since: purchase(0).expiry - 3600 } as const;
   await assert.rejects(client.waitForRequest(link), RequestExpiredError);
@@ -76,9 +83,9 @@ test("a node that has pruned a link's payment does not leave the last word to an
   const kestrel_records = () => ({ records: [], as_of });
   const client = await connect(
     t,
-    { kestrel_request: () => expired, kestrel_records },
+    { ...callsItExpired, kestrel_records },
     { kestrel_request: refusal("pruned", "elsewhere"), kestrel_records },
   );
   const link = { ...purchase(0), salt: "0x6b72020000000001", since: purchase(0).expiry - 3600 } as const;
-  await assert.rejects(client.waitForRequest(link, { signal: AbortSignal.timeout(1000) }), { name: "TimeoutError" });
+  await assert.rejects(client.waitForRequest(link, { signal: AbortSignal.timeout(20_000) }), { name: "UnprovenError" });
 });

@@ -5,7 +5,13 @@ import type { Level } from "../src/index.js";
 import { type Evidence, decide } from "../src/verdict.js";
 import { repository } from "./vectors.js";
 
-const FLAGS = { rival: "rival", loose: "looseId", denied: "denied", others: "othersOpen" } as const;
+const FLAGS = {
+  rival: "rival",
+  loose: "looseId",
+  denied: "denied",
+  said: "saidExpired",
+  others: "othersOpen",
+} as const;
 
 function parse([wanted, ...words]: string[]): Evidence {
   const evidence: Evidence = { wanted: wanted as Level };

@@ -3,20 +3,24 @@ package client_test
 import (
 	"context"
 	"errors"
+	"fmt"
+	"sync"
 	"testing"
 	"time"
 
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/client"
-	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/lab/memnet"
+	"kestrel/internal/lab/rpctest"
 	"kestrel/internal/node/rpc"
+	"kestrel/internal/wait"
 )
 
 // isMisled reports whether a client calls a paid purchase or request expired, if its nodes are a liar and those that others returns.
-func isMisled(t *testing.T, method string, others func(liar, honest string) []string) bool {
-	f := startForgetful(t, 1000, rpc.Limits{})
+func isMisled(t *testing.T, version chain.Protocol, method string, others func(liar, honest string) []string) bool {
+	f := startIn(t, version, 1)
+	f.Run()
 	request := f.sell(client.Sale{Amount: 10, Lifetime: 3 * time.Second})
 	paid, err := f.payRequest(0, request, 0)
 	must(t, err)
@@ -35,25 +39,40 @@ func isMisled(t *testing.T, method string, others func(liar, honest string) []st
 	return client.SafeToPayAfresh(err) || errors.Is(err, client.ErrRequestExpired)
 }
 
-func TestAnExpiryTakesASecondNode(t *testing.T) {
+func TestOneNodeCannotInventAnExpiry(t *testing.T) {
 	const dead = "http://127.0.0.1:1"
 	for name, others := range map[string]func(liar, honest string) []string{
+		"alone":                 func(_, _ string) []string { return nil },
 		"beside an honest node": func(_, honest string) []string { return []string{honest} },
 		"beside a dead node":    func(_, _ string) []string { return []string{dead} },
 		"listed twice":          func(liar, honest string) []string { return []string{liar, honest} },
 	} {
 		for _, method := range []string{api.MethodPayment, api.MethodRequest} {
-			memnet.Run(t, method+" "+name, func(t *testing.T) { equal(t, isMisled(t, method, others), false) })
+			for _, version := range []chain.Protocol{4, chain.LatestProtocol} {
+				memnet.Run(t, fmt.Sprint(method, " ", name, " in version ", version), func(t *testing.T) { equal(t, isMisled(t, version, method, others), false) })
+			}
 		}
 	}
 }
 
-func TestKnownIssueAClientsOnlyNodeCanInventAnExpiry(t *testing.T) {
-	misled := false
-	memnet.Test(t, func(t *testing.T) {
-		misled = isMisled(t, api.MethodPayment, func(_, _ string) []string { return nil })
-	})
-	knownissue.Expect(t, "a paid purchase is called expired", misled)
+func TestAnExpiryTakesOneNodesProofOrInVersion4TheWordOfTwo(t *testing.T) {
+	for _, c := range []struct {
+		version chain.Protocol
+		nodes   int
+		decided bool
+	}{{4, 1, false}, {4, 2, true}, {chain.LatestProtocol, 1, true}} {
+		memnet.Run(t, fmt.Sprint(c), func(t *testing.T) {
+			f := startIn(t, c.version, c.nodes)
+			f.Run()
+			request := f.sell(client.Sale{Amount: 10, Lifetime: time.Second})
+			_, ofRequest := f.AwaitRequest(f.ctx, request, chain.Final)
+			_, ofPurchase := f.Await(f.ctx, client.Purchase{ChainID: request.ChainID, Purchase: request.Purchase(cafe)}.ID(), chain.Final)
+			equal(t, errors.Is(ofRequest, client.ErrRequestExpired), c.decided)
+			equal(t, client.SafeToPayAfresh(ofPurchase), c.decided)
+			equal(t, errors.Is(ofRequest, client.ErrUnproven) && errors.Is(ofPurchase, client.ErrUnproven), !c.decided)
+			must(t, f.ctx.Err())
+		})
+	}
 }
 
 func TestANodeThatHasPrunedALinksPaymentStillContradictsItsExpiry(t *testing.T) {
@@ -103,4 +122,18 @@ func TestOneNodeCannotSayThatAnActTookEffect(t *testing.T) {
 		must(t, err)
 		equal(t, receipt.Act.Digest(), act.Digest())
 	})
+}
+
+// keepFinalizing adds empty blocks to a chain that the test has written, since a proof of absence waits for a new root.
+func keepFinalizing(t *testing.T, node *rpctest.Node) (stop func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	running.Go(func() {
+		for wait.For(ctx, chain.SlotDuration) {
+			node.Finalize()
+		}
+	})
+	stop = func() { cancel(); running.Wait() }
+	t.Cleanup(stop)
+	return stop
 }

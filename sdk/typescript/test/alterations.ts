@@ -1,0 +1,22 @@
+/** Yields, with names, copies of a JSON value in which one member is left out, emptied, retyped, changed or added. */
+export function* alterations(value: any): Generator<[string, any]> {
+  for (const other of [null, {}, [], [value]]) yield [` as ${JSON.stringify(other).slice(0, 4)}`, other];
+  if (Array.isArray(value)) {
+    yield [" as an object", { ...value }];
+    for (const [at, item] of value.entries()) {
+      for (const [how, altered] of alterations(item))
+        yield [`.${at}${how}`, value.map((v, i) => (i === at ? altered : v))];
+    }
+  } else if (typeof value === "object") {
+    yield [" with a level", { ...value, level: "sealed" }];
+    yield [" with a chain", { ...value, chain_id: `0x${"1".repeat(64)}` }];
+    for (const name in value) {
+      yield [`.${name} left out`, { ...value, [name]: undefined }];
+      for (const [how, altered] of alterations(value[name])) yield [`.${name}${how}`, { ...value, [name]: altered }];
+    }
+  } else {
+    const stem = `${value}`.slice(0, -1);
+    const others = typeof value === "string" ? [`${stem}1`, `${stem}2`, 1] : [value + 1, 2 ** 50, `${value}`, !value];
+    for (const other of others) yield [` as ${JSON.stringify(other)}`, other];
+  }
+}
