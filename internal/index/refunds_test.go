@@ -20,6 +20,9 @@ import (
 	"kestrel/internal/index"
 	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/lab/memnet"
+	"kestrel/internal/lab/rpctest"
+	"kestrel/internal/node/rpc"
+	"kestrel/internal/state/replica"
 )
 
 // A counter is a shop, account 1, on a chain that runs by the clock. Its customer is account 0.
@@ -140,7 +143,7 @@ func TestEachPayeeRefundsItsOwnPartOfASplitOrACapture(t *testing.T) {
 }
 
 // Two tills ask for each refund, and three refunds race for each payment, which has room for two.
-func TestABusyShopsRefundsAreEachMadeOnceAndSpreadOverMoreTrees(t *testing.T) {
+func TestABusyShopsRefundsAreEachMadeOnce(t *testing.T) {
 	atCounter(t, chain.LatestProtocol, func(c *counter) {
 		const sales = 40
 		var tills sync.WaitGroup
@@ -158,8 +161,28 @@ func TestABusyShopsRefundsAreEachMadeOnceAndSpreadOverMoreTrees(t *testing.T) {
 		}
 		tills.Wait()
 		c.expectSpent(2 * sales)
-		if book := must(c.index.Tally(c.ctx, c.awaitIndexed(c.sell(1)), c.Address(1), 0)).Book; book.Bits <= chain.FirstRefundBook.Bits {
-			t.Errorf("its book is still %+v", book)
+	})
+}
+
+func TestLaterSalesOfABusyShopMoveToMoreTrees(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := newFixture(t, "sqlite", memnet.New())
+		f.inLatestProtocol()
+		f.Slot = chain.SlotAt(time.Now().Add(-time.Minute))
+		var rush []chain.Purchase
+		for range 300 {
+			sale := f.Purchase(0, 1, 2)
+			rush = append(rush, sale, f.Refund(f.Purchase(1, 0, 1), sale))
+		}
+		f.node.Finalize(rush...)
+		f.RunFrom(f.node)
+		c := &counter{fixture: f}
+		c.open()
+		for sale, bits := range map[chain.ID]uint8{f.ID(rush[0]): 4, c.sell(1): 8} {
+			receipt, err := c.refund(c.AccountKeys[1], sale, 0, "the rest")
+			if swap, _ := receipt.RefundSwap(); err != nil || swap.Book.Bits != bits {
+				t.Errorf("the refund is in the book %+v, not one of %d bits: %v", swap.Book, bits, err)
+			}
 		}
 	})
 }
@@ -371,5 +394,24 @@ func TestNoRawSendRefundsAStrangerOrMoreThanWasPaid(t *testing.T) {
 		c.gives(10)(send(c.AccountKeys[1], asItIs))
 		c.fails("out of date")(send(c.AccountKeys[1], asItIs))
 		c.expectSpent(0)
+	})
+}
+
+func TestOnlyAKeyThatCannotPayNeedsAnArchiveForASaleThatTheNodesHavePruned(t *testing.T) {
+	atCounter(t, chain.LatestProtocol, func(c *counter) {
+		var forgetful *rpctest.Node
+		c.BetweenSteps(func() { forgetful = c.Serve(c.NewNode(replica.Options{Retain: 2, CheckpointEvery: 2}), rpc.Limits{}) })
+		till, office, sale := c.till(chain.MayRefund), c.till(chain.MayRefund|chain.MayPay), c.sell(10)
+		time.Sleep(2 * chain.DefaultLifetime)
+		connectTo := func(urls ...string) {
+			c.kestrel = must(client.Connect(c.ctx, client.Config{DialContext: c.DialContext, URLs: urls}))
+			c.t.Cleanup(c.kestrel.Close)
+		}
+		connectTo(forgetful.URL)
+		c.gives(1)(c.refund(c.AccountKeys[1], sale, 1, "by the owner"))
+		c.gives(2)(c.refund(office, sale, 2, "by the office"))
+		c.fails("name an archive")(c.refund(till, sale, 3, "by the till"))
+		connectTo(forgetful.URL, c.node.URL)
+		c.gives(3)(c.refund(till, sale, 3, "by the till"))
 	})
 }

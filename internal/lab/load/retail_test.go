@@ -2,6 +2,7 @@ package load
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -43,5 +44,39 @@ func TestTheRetailMixHasItsSharesAndEachSequelNamesItsOrigin(t *testing.T) {
 		if got := counts[what] / counts["all"]; math.Abs(got/want-1) > 0.1 {
 			t.Errorf("the share of %q is %.3f", what, got)
 		}
+	}
+}
+
+func TestNoTwoHostsRefundInOneTree(t *testing.T) {
+	const hosts = 3
+	shape := Shape{Validators: 4, Accounts: 2000, Balance: 1000 * chain.Unit}
+	schedule, start := Mix(1, 2000, 10*time.Second, shape).WithBusyShop(0.3).WithRetail(1, shape), time.Now()
+	sales, owners := map[chain.ID]bool{}, map[chain.RecordKey]int{}
+	var refunded []chain.ID
+	for part := range hosts {
+		l := &Load{
+			config: Config{Balance: shape.Balance, Schedule: schedule, Part: part, Parts: hosts}, network: new(chain.Network), keys: make(keyring, 2*shape.Accounts),
+			survey: schedule.survey(shape), markets: []market{{homes: 2}}, validators: []*node{{}, {}, {}, {}},
+		}
+		l.start.Store(&start)
+		l.desks.capped.Store(true)
+		for row := range schedule.Rows {
+			if _, ours := l.shopOf(&row.Order); ours && row.Refunded {
+				sales[l.sign(&row.Order, 0).ID] = true
+			} else if ours && row.Kind == RefundOrder {
+				l.beginRefund(&row.Order)
+				refund := l.sign(&row.Order, 0)
+				l.desks.end(&row.Order, endedPaid)
+				swap, _ := refund.RefundSwap()
+				tree := swap.Book.RootKey(refund.Payer, refund.Refunds)
+				if owner, used := owners[tree]; used && owner != part {
+					t.Fatalf("hosts %d and %d share a tree", owner, part)
+				}
+				owners[tree], refunded = part, append(refunded, refund.Refunds)
+			}
+		}
+	}
+	if len(refunded) < 300 || slices.ContainsFunc(refunded, func(id chain.ID) bool { return !sales[id] }) {
+		t.Errorf("of %d refunds, not each names a sale that some host has sent", len(refunded))
 	}
 }
