@@ -16,6 +16,7 @@ import (
 	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/lab/rpctest"
 	"kestrel/internal/node/rpc"
@@ -443,5 +444,32 @@ func TestTheIDsOfManyEarlierRowsAreNotWorthAProofEach(t *testing.T) {
 		must(t, err)
 		equal(t, checks, 0)
 		equal(t, results[0], client.RowResult{State: client.RowAlreadyPaid})
+	})
+}
+
+func TestKnownIssueAClientsOnlyNodeCanMisleadADryRun(t *testing.T) {
+	misled := false
+	memnet.Test(t, func(t *testing.T) {
+		f, payout := startForgetful(t, 1000, rpc.Limits{}), client.Payout{ID: "May 2000-01", Rows: payroll().Rows[:1]}
+		_, err := f.payOut(payout)
+		must(t, err)
+		f.connectTo(f.altering(api.MethodRecords, func(result any) any {
+			result.(map[string]any)["records"] = []any{}
+			return result
+		}))
+		payout.DryRun = true
+		results, err := f.PayOut(f.ctx, f.AccountKeys[0], payout)
+		misled = err == nil && results[0].State == client.RowUnpaid
+	})
+	knownissue.Expect(t, "a paid row is called unpaid", misled)
+}
+
+func TestARowThatANodeDeniesIsNotCalledUnpaid(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := startForgetful(t, 1000, rpc.Limits{})
+		f.Nodes[0].Intercept(func(_ *chain.Payment, r reply) { r(api.Acceptance{}, api.Deny(chain.KeyUnknown)) })
+		results, err := f.PayOut(f.ctx, f.AccountKeys[0], client.Payout{ID: "May 2000-01", Rows: payroll().Rows[:1]})
+		equal(t, errors.Is(err, chain.KeyUnknown), true)
+		equal(t, results[0].State, client.RowUndecided)
 	})
 }

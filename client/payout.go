@@ -93,6 +93,11 @@ func (c *Client) PayOut(ctx context.Context, key Signer, payout Payout) ([]RowRe
 	if err != nil && run.hasRival(ctx) && run.paidByRival(ctx) {
 		err = nil
 	}
+	for i, result := range run.results {
+		if result.State == RowUnpaid && result.ID != (chain.ID{}) {
+			run.note(i, RowResult{State: RowUndecided, ID: result.ID})
+		}
+	}
 	err = cmp.Or(err, run.prove(ctx))
 	if paid, _ := run.paid(); err == nil && paid < len(run.Rows) {
 		err = fmt.Errorf("%d of its %d rows were declined", len(run.Rows)-paid, len(run.Rows))
@@ -196,6 +201,8 @@ func (r *payoutRun) attemptRow(ctx context.Context, i int) error {
 		}
 	case verdictOn(err).Why == "":
 		r.note(i, RowResult{State: RowUndecided, ID: p.id})
+	case !SafeToPayAfresh(err): // It stays open, since a rival may have paid it.
+		r.note(i, RowResult{State: RowUnpaid, ID: p.id})
 	}
 	return err
 }

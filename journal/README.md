@@ -103,6 +103,7 @@ Bugs have [a journal of their own](bugs/README.md).
 | [compact-sends](compact-sends.md) | A binary encoding cuts a send to a third, and its answer to a few bytes. |
 | [backed-up-connections](backed-up-connections.md) | A client bounds the sends that queue on one connection, and takes the rest to another validator. |
 | [forwarding](forwarding.md) | A forwarded payment is decided once, and its answer survives a change of key or of upstream. |
+| [one-verdict](one-verdict.md) | One function says paid, no or undecided, and a no takes a proof. |
 | [client-trust](client-trust.md) | What a client proves, and what it takes on trust. |
 | [tracking-revocations](tracking-revocations.md) | A question about a payment carries a cursor, so a wallet hears of a revocation. |
 | [client-clock](client-clock.md) | Expiries follow the chain's time, whatever the device's clocks do. |

@@ -1,7 +1,5 @@
 # A dead node keeps a command from asking the index
 
-**Open:** see [the known issues](../../docs/known-issues.md#clients).
-
 **Found by** a review of the commands.
 
 **How it shows.** One node has pruned a purchase, and another is down. `kestrel receipt` uses up its timeout and exits with 5, although its index has the payment. `pay` has the same code.
@@ -10,4 +8,6 @@
 
 **Tried.** Giving the index its own time after the timeout changed nothing: the last error is the dead node's. Asking it after any timeout would let its unproven word answer for payments that the nodes still hold. The wait gives no wrong answer, so we left it.
 
-**Test.** `TestKnownIssueADeadNodeKeepsACommandFromAskingTheIndex`.
+**Fix.** A command that is given an index sets `Config.HasIndex`, and so ends its round once the nodes in reach have said `pruned`.
+
+**Test.** `TestADeadNodeDoesNotKeepACommandFromAskingTheIndex`.

@@ -12,7 +12,7 @@ Steps, releases and changes of keys did the same.
 **Fix.** A capture reads the hold again after any no. If no other call has made it, a decline or denial stands, and an expired attempt is signed afresh. After three expiries the call is undecided, since another's attempt may still be on its way.
 For that reason a decline is never safe to pay afresh: a second test lifted a freeze just after one, and the first call's attempt took the money.
 The command warns of that, but still exits with 3. It cannot tell whether there was an earlier run, so with 5 a script would retry a frozen account's capture for ever.
-A change of keys that expires is undecided at once: signing it afresh could undo a later one. One that its own earlier call overtakes still gets `keys_changed`, which tells the caller to read the keys.
+A change of keys that expires is undecided at once: signing it afresh could undo a later one. One that its own earlier call overtakes is signed again if the keys are as it would leave them.
 
 **Cost.** A declined or denied capture takes 100 ms longer, and reads the hold once more. A change of keys that has truly expired exits with 5, and not 4.
 

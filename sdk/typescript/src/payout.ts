@@ -246,6 +246,7 @@ export class PayoutRun {
           if (!(await this.#hasRival()) || !(await this.#paidByRival())) throw failure;
         })
         .catch(async (failure) => {
+          for (const row of this.#unpaid()) if (row.result.id) this.#note(row, { ...row.result, state: "undecided" });
           await this.#prove(toHex(list)).catch(() => {}); // It marks the rows that it cannot prove.
           throw failure;
         });
@@ -417,7 +418,9 @@ export class PayoutRun {
         if (reason === "payout_changed") throw failure;
         return;
       }
-      if (!verdictOn(failure).why) this.#note(row, { state: "undecided", id });
+      const { answer, why } = verdictOn(failure);
+      if (!why) this.#note(row, { state: "undecided", id });
+      else if (answer === "undecided") row.result = { state: "unpaid", id }; // It stays open, since a rival may have paid it.
       throw failure;
     }
     row.proven = this.payer.proves;

@@ -99,8 +99,9 @@ test("an issuer issues once, however often it submits", patient, async (t) => {
   assert.equal((await whenCurrent(() => client.provenBalance(twin))).balance, "200000");
 
   const late = await sdk.signMoney(issuer, order, { chainId: client.network.chainId, version: 4, deadline: 1 });
+  const alone = await sdk.Client.connect({ urls: devnet.readers.slice(0, 1) }); // It needs the state's proof.
   await assert.rejects(
-    client.submit(late),
+    alone.submit(late).finally(() => alone.close()),
     (error) => error instanceof sdk.ActExpiredError && sdk.safeToSignAfresh(error),
   );
   await client.pay(issuer, await client.prepare({ payer: issuer.address, payee: twin, amount: "997000000" }));

@@ -93,6 +93,11 @@ test("rows that no node can prove take the ledger's decline, or in a dry run the
   await assert.rejects(dryRun(["a", "b", "c"], 1), sdk.ProofError);
 });
 
+test("a row that a node denies is not called unpaid", async () => {
+  const denial = new sdk.DeniedError("0x", new sdk.RpcError({ code: 1301, message: "scripted" }));
+  await assert.rejects(payOut({ pay: () => Promise.reject(denial), rows: async () => unbegun }), isUndecided);
+});
+
 test("another list's number and total prove no row", async () => {
   const liar = { ...begun, provenRecord: async () => paidInFull, prove: refuse("expired") };
   for (const dryRun of [false, true]) await assert.rejects(payOut(liar, { dryRun }), /a node calls it paid/);
