@@ -49,7 +49,7 @@ func (c *Client) Lanes() (lanes []chain.Validator) {
 	if latest := c.nodes.liveLanes.Load(); latest != nil {
 		live = *latest
 	}
-	for steps := range len(live) { // If some are the same, their neighbours fill up.
+	for steps := range live { // If some are the same, their neighbours fill up.
 		for _, near := range live {
 			if lane := c.known.laneFrom(near, steps); len(lanes) < len(live) && !slices.Contains(lanes, lane) {
 				lanes = append(lanes, lane)
