@@ -275,7 +275,8 @@ func TestALaneRefusesAChangeThatWouldEndSealingUnlessTheActSaysSo(t *testing.T) 
 			n.expectSealed(n.members[0].url)
 			if n.stop(2); c.forgets {
 				n.stop(1)
-				n.adjust = append(n.adjust, func(_ int, config *Config) { config.RecordPrefix += ".new" })
+				newHost := t.TempDir()
+				n.adjust = append(n.adjust, func(v int, config *Config) { config.RecordPrefix = filepath.Join(newHost, fmt.Sprint(v)) })
 				n.start(1)
 			}
 			time.Sleep(10 * time.Second)

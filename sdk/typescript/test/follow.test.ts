@@ -4,6 +4,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { Connection } from "../src/connection.js";
 import { type ChainEvent, ConflictError, ResetError, RpcError, followEpochs } from "../src/index.js";
 import { Lookout } from "../src/lookout.js";
+import { LATEST_PROTOCOL } from "../src/network.js";
 import { type Script, as_of, connect, finalBlock, refusal, setClockAhead } from "./scripted.js";
 import { payer, vectors } from "./vectors.js";
 import { Virtual } from "./virtual.js";
@@ -250,7 +251,7 @@ test("a client claims its version of the protocol", async (t) => {
     kestrel_block: () => ({}),
   });
   assert.ok(client.network.lastRestart);
-  assert.equal(claims[0], 4);
+  assert.equal(claims[0], LATEST_PROTOCOL);
 });
 
 test("a loop that stalls holds only a few megabytes of events", async (t) => {
