@@ -63,13 +63,13 @@ func ParseSubject(text string) (string, error) {
 	}
 	for _, change := range []Change{
 		&Issue{Issuer: account}, &SetCap{Issuer: account}, &Unfreeze{Case{Account: account}},
-		new(SetReserve), new(SetUnit), new(SetOperators), new(SetCompliance), new(SetValidators),
+		new(SetReserve), new(SetUnit), new(SetRecordLimit), new(SetOperators), new(SetCompliance), new(SetValidators),
 	} {
 		if change.Subject() == text {
 			return text, nil
 		}
 	}
-	return "", errors.New(`a subject is "money of ADDRESS", "cap of ADDRESS", "freezes of ADDRESS", "reserve", "unit", "operators", "compliance" or "validators"`)
+	return "", errors.New(`a subject is "money of ADDRESS", "cap of ADDRESS", "freezes of ADDRESS", "reserve", "unit", "records", "operators", "compliance" or "validators"`)
 }
 
 // SubjectAccount returns the account that a subject is about, if it names one.
@@ -111,6 +111,7 @@ var changeKinds = []changeKind{
 	{13, "seize", (*Seize)(nil)},
 	{14, "unit", (*SetUnit)(nil)},
 	{15, "waiver", (*WaiveHandover)(nil)},
+	{24, "records", (*SetRecordLimit)(nil)},
 }
 
 func (a *Act) kind() changeKind {
@@ -124,6 +125,9 @@ func (a *Act) Kind() string { return a.kind().name }
 func (a *Act) AllowedBy(rules Rules) bool {
 	if change, ok := a.Change.(*SetValidators); ok && change.EndSealing {
 		return rules.NamesEndOfSealing
+	}
+	if _, setsLimit := a.Change.(*SetRecordLimit); setsLimit {
+		return rules.SettableRecordLimit
 	}
 	_, setsUnit := a.Change.(*SetUnit)
 	return (rules.Freezes || !a.IsCompliance()) && (rules.Units || !setsUnit) && (rules.CapsRefunds || a.seizedPayment() == nil)

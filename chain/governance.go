@@ -45,6 +45,8 @@ type Governance struct {
 	// Unit, unless it is zero, is the currency's smallest amount. Every leg of a payment must be a multiple of it, or else
 	// leave its payer with a balance that is one. So an odd balance can be spent, but the number of them never grows.
 	Unit Amount `json:"unit,omitzero"`
+	// RecordLimit bounds the records that accounts own: see [ReservesFor].
+	RecordLimit RecordLimit `json:"record_limit,omitzero"`
 
 	// validators is the latest change of them. It matters only until its block closes, so snapshots and state roots leave it out.
 	validators *SetValidators
@@ -65,8 +67,11 @@ type SubjectVersion struct {
 // OpeningGovernance returns the state before any act.
 func (g *Genesis) OpeningGovernance() *Governance {
 	first := &Governance{Operators: g.Operators, Supply: g.Supply, Reserve: g.Reserve, FreeAccountsPerDay: g.FreeAccountsPerDay, Unit: g.Unit}
+	if first.RecordLimit = g.RecordLimit; g.RecordLimit != 0 {
+		first.Versions = []SubjectVersion{{Subject: RecordLimitSubject}}
+	}
 	if g.Unit != 0 {
-		first.Versions = []SubjectVersion{{Subject: UnitSubject}}
+		first.Versions = append(first.Versions, SubjectVersion{Subject: UnitSubject})
 	}
 	return first.in(g.BeginsIn)
 }
@@ -257,6 +262,9 @@ func (g *Governance) Append(b []byte) []byte {
 	if g.hasUnit() {
 		b = be.AppendUint64(b, uint64(g.Unit))
 	}
+	if g.hasRecordLimit() {
+		b = be.AppendUint64(b, uint64(g.RecordLimit))
+	}
 	return b
 }
 
@@ -281,6 +289,9 @@ func (g *Governance) Read(d *Decoder) {
 	}
 	if g.hasUnit() {
 		g.Unit = Amount(d.Uint64())
+	}
+	if g.hasRecordLimit() {
+		g.RecordLimit = RecordLimit(d.Uint64())
 	}
 }
 

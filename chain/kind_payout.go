@@ -2,19 +2,21 @@ package chain
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 )
 
-// PayoutLifetime is how long after a payout's first row others can be paid. The ledger then forgets the rows, but never the payout.
+// PayoutLifetime is how long after a payout's date its rows can be paid. The ledger then forgets it.
+// Before [Rules.DatedPayouts] it counted from the first row, and the ledger remembers those payouts' ids for good.
 const PayoutLifetime = 35 * 24 * time.Hour
 
 // The tables of payouts.
 const (
-	// PayoutTable has a [PayoutState] for each payout that has paid a row, for good.
+	// PayoutTable has a [PayoutState] for each payout that has paid a row.
 	PayoutTable Table = 5
-	// PayoutRowTable has the plan, expiry and salt of each paid row, until its payout closes.
+	// PayoutRowTable has the plan, expiry, salt and any date of each paid row, until its payout closes.
 	PayoutRowTable Table = 6
 )
 
@@ -29,15 +31,24 @@ const (
 	payoutCode        = 16
 	payoutPlanSize    = len(PayoutList{}) + 4
 	payoutDetailsSize = len(PayoutID{}) + 4 + payoutPlanSize
+	payoutDaySize     = 2
 )
 
-// A payout's row is a purchase that is paid at most once, whatever its plan, expiry and salt. Its details are the payout's id, its rank and the plan.
+// A payout's row is a purchase that is paid at most once, whatever its plan, expiry and salt. Its details are the payout's id, its rank, the plan and any date.
 var payoutKind = Kind{
-	Name: "payout", Code: payoutCode, MaxDetails: payoutDetailsSize, Right: MayPayOut,
-	WellFormed: func(details string) bool { return len(details) == payoutDetailsSize },
-	Allowed:    func(r Rules) bool { return r.Payouts },
-	Check:      CheckPurchase,
-	Execute:    executePayoutRow,
+	Name: "payout", Code: payoutCode, MaxDetails: payoutDetailsSize + payoutDaySize, Right: MayPayOut,
+	WellFormed: func(details string) bool {
+		return len(details) == payoutDetailsSize || len(details) == payoutDetailsSize+payoutDaySize && details[payoutDetailsSize:] != "\x00\x00"
+	},
+	Allowed: func(r Rules) bool { return r.Payouts },
+	Check:   CheckPurchase,
+	CheckIn: func(p *Purchase, rules Rules) error {
+		if len(p.Details.Data()) > payoutDetailsSize && !rules.DatedPayouts {
+			return errors.New("in the chain's version of the protocol, a payout has no date")
+		}
+		return nil
+	},
+	Execute: executePayoutRow,
 }
 
 // A PayoutID names one of an account's payouts.
@@ -60,6 +71,8 @@ type PayoutRow struct {
 	Reference    string
 	// Rank tells apart the rows that agree in all else. They count from zero.
 	Rank uint32
+	// Day is what [PayoutDayOf] finds in the payout's name, or zero without [Rules.DatedPayouts]. The row is the same with or without it.
+	Day PayoutDay
 }
 
 // RecordKey returns the key of the record that says that the row was paid.
@@ -106,20 +119,38 @@ func readPayoutPlan(f *fields) (p PayoutPlan) {
 	return p
 }
 
+// append appends nothing for zero.
+func (d PayoutDay) append(b []byte) []byte {
+	if d == 0 {
+		return b
+	}
+	return be.AppendUint16(b, uint16(d))
+}
+
+// readPayoutDay reads the end of a row's details, or of its record.
+func readPayoutDay(f *fields) PayoutDay {
+	if f.rest == "" {
+		return 0
+	}
+	return PayoutDay(f.uint8())<<8 | PayoutDay(f.uint8())
+}
+
 // Purchase returns an attempt to pay the row.
 func (r *PayoutRow) Purchase(plan PayoutPlan, expiry Expiry, salt Salt) (Purchase, error) {
 	plain := Purchase{Payer: r.Payer, Payee: r.Payee, Amount: r.Amount, Reference: r.Reference, Expiry: expiry, Salt: salt}
-	return plain.withDetails(&payoutKind, plan.append(be.AppendUint32(r.Payout[:], r.Rank)))
+	return plain.withDetails(&payoutKind, r.Day.append(plan.append(be.AppendUint32(r.Payout[:], r.Rank))))
 }
 
 // PurchaseIn returns the purchase that paid the row, given its record.
 func (r *PayoutRow) PurchaseIn(record *Record) (Purchase, error) {
 	f := fields{rest: string(record.Value)}
 	plan, expiry, salt := readPayoutPlan(&f), Expiry(f.uint32()), Salt{}
-	if f.fill(salt[:]); !f.done() || record.Key != r.RecordKey() {
+	f.fill(salt[:])
+	paid := *r
+	if paid.Day = readPayoutDay(&f); !f.done() || record.Key != r.RecordKey() {
 		return Purchase{}, fmt.Errorf("%w: the record is not of this row's payment", ErrMalformed)
 	}
-	return r.Purchase(plan, expiry, salt)
+	return paid.Purchase(plan, expiry, salt)
 }
 
 // A PayoutState sums up the paid rows of a payout.
@@ -133,9 +164,9 @@ type PayoutState struct {
 	List PayoutList
 }
 
-// PayoutStorage returns the size of the records of a payout with so many paid rows.
+// PayoutStorage returns the size of the records of a dated payout with so many paid rows.
 func PayoutStorage(rows int) uint64 {
-	const state, row = RecordOverhead + len(Address{}) + len(PayoutID{}) + 4 + 4 + 8 + len(PayoutList{}), RecordOverhead + 20 + payoutPlanSize + 4 + len(Salt{})
+	const state, row = RecordOverhead + len(Address{}) + len(PayoutID{}) + 4 + 4 + 8 + len(PayoutList{}), RecordOverhead + 20 + payoutPlanSize + 4 + len(Salt{}) + payoutDaySize
 	return uint64(state + rows*row)
 }
 
@@ -151,12 +182,21 @@ func executePayoutRow(l Ledger, r *Receipt) (Outcome, Reason) {
 	details, row := fields{rest: r.Details.Data()}, PayoutRow{Payer: r.Payer, Payee: r.Payee, Amount: r.Amount, Reference: r.Reference}
 	details.fill(row.Payout[:])
 	row.Rank = details.uint32()
-	plan := readPayoutPlan(&details)
+	plan, day := readPayoutPlan(&details), readPayoutDay(&details)
 
-	now, stateKey, rowKey := l.Place().Slot.Second(), row.Payout.RecordKey(r.Payer), row.RecordKey()
+	at, stateKey, rowKey := l.Place(), row.Payout.RecordKey(r.Payer), row.RecordKey()
+	now := at.Slot.Second()
 	state := PayoutState{Closes: now + Expiry(PayoutLifetime/time.Second)}
-	if record, begun := l.Record(stateKey); begun {
-		state = ReadPayoutState(&record)
+	kept, begun := l.Record(stateKey)
+	switch {
+	case begun: // So a payout of an earlier version goes on as it began, whatever date a row has.
+		state = ReadPayoutState(&kept)
+	case !at.Committee.Version().Rules().DatedPayouts:
+	case !day.Allows(now.Time()):
+		return Declined, PayoutDate
+	default:
+		state.Closes = ExpiryAt(day.Closes())
+		kept.Deadline = state.Closes
 	}
 	if now >= state.Closes {
 		return Void, 0
@@ -168,8 +208,8 @@ func executePayoutRow(l Ledger, r *Receipt) (Outcome, Reason) {
 		return Declined, PayoutChanged
 	}
 	value := be.AppendUint32(plan.append(l.Buffer()), uint32(r.Expiry))
-	l.Put(Record{Key: rowKey, Owner: r.Payer, Deadline: state.Closes, Value: append(value, r.Salt[:]...)})
+	l.Put(Record{Key: rowKey, Owner: r.Payer, Deadline: state.Closes, Value: day.append(append(value, r.Salt[:]...))})
 	value = be.AppendUint32(be.AppendUint32(l.Buffer(), uint32(state.Closes)), state.Rows+1)
-	l.Put(Record{Key: stateKey, Owner: r.Payer, Value: append(be.AppendUint64(value, uint64(state.Total+r.Amount)), plan.List[:]...)})
+	l.Put(Record{Key: stateKey, Owner: r.Payer, Deadline: kept.Deadline, Value: append(be.AppendUint64(value, uint64(state.Total+r.Amount)), plan.List[:]...)})
 	return l.Post()
 }

@@ -21,7 +21,7 @@ type Genesis struct {
 	// Accounts is the number of opening accounts, and Supply the sum of their balances.
 	Accounts uint64 `json:"accounts"`
 	Supply   Amount `json:"supply"`
-	// FileHash is the plain SHA-256 of the file that lists them, and AccountsHash covers FileHash, BeginsIn, ServesFrom, Unit and BeginBy.
+	// FileHash is the plain SHA-256 of the file that lists them, and AccountsHash covers FileHash, BeginsIn, ServesFrom, Unit, BeginBy and RecordLimit.
 	// A genesis that names no version has the file's hash in AccountsHash. [Genesis.WithFile] sets both.
 	AccountsHash Hash `json:"accounts_hash"`
 	FileHash     Hash `json:"file_hash,omitzero"`
@@ -32,6 +32,8 @@ type Genesis struct {
 	Reserve            Amount      `json:"reserve"`
 	FreeAccountsPerDay uint32      `json:"free_accounts_per_day"`
 	Operators          []PublicKey `json:"operators,omitempty"`
+	// RecordLimit is likewise, from version 5 of the protocol.
+	RecordLimit RecordLimit `json:"record_limit,omitzero"`
 	// Parent is set in a successor. Its opening accounts are then the parent's, and Supply is that of the ledger which it takes over.
 	Parent *ParentChain `json:"parent,omitempty"`
 }
@@ -46,6 +48,9 @@ func (g Genesis) WithFile(sum Hash) Genesis {
 		}
 		if g.BeginBy != 0 {
 			covered = be.AppendUint32(covered, uint32(g.BeginBy))
+		}
+		if g.RecordLimit != 0 { // The byte keeps it from being read as a unit.
+			covered = be.AppendUint64(append(covered, 1), uint64(g.RecordLimit))
 		}
 		g.AccountsHash, g.FileHash = TagGenesis.Sum(covered), sum
 	}
@@ -98,6 +103,11 @@ func NewNetwork(g Genesis) (*Network, error) {
 	}
 	if g.BeginBy != 0 && !first.Protocol.Rules().DatedGenesis {
 		return nil, fmt.Errorf("in version %d of the protocol a genesis has no last day to begin", first.Protocol)
+	}
+	if g.RecordLimit != 0 && !first.Protocol.Rules().SettableRecordLimit {
+		return nil, fmt.Errorf("in version %d of the protocol the limit on records is fixed", first.Protocol)
+	} else if err := RecordLimit(g.RecordLimit.Bytes()).Check(); err != nil {
+		return nil, err
 	}
 	if g.Unit != 0 && !first.Protocol.Rules().Units {
 		return nil, fmt.Errorf("in version %d of the protocol a currency has no smallest unit", first.Protocol)

@@ -83,7 +83,7 @@ type Rules struct {
 	CapsRefunds bool
 	// KeepsOnlyKeys says that one change can revoke all of an account's keys but those that it names.
 	KeepsOnlyKeys bool
-	// DatedPayouts says that a payout's id depends on its date.
+	// DatedPayouts says that a payout begins only near its date, and leaves no record once it has closed.
 	DatedPayouts bool
 	// SettableRecordLimit says that an act can set the limit on the ledger's records.
 	SettableRecordLimit bool

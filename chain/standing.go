@@ -34,23 +34,23 @@ func (s *Standing) Read(d *Decoder) {
 // The terms of [ReservesFor], in bytes.
 const (
 	mostFreeBytes   = 16 << 20
-	freeBytesHalve  = 128 << 20
+	halvings        = 64
 	bytesPerReserve = 2 << 10
-	// MaxStored is the total size at which no account can add to its own, whatever it has.
-	MaxStored = 8 << 30
 )
 
 // ReservesFor returns how many times [Governance.Reserve] an account must keep in order to own records
 // of this size, when those of all accounts have the total size. The money is never taken from it.
 //
-// Each account has 16 MiB for free, and that halves with each 128 MiB of the total. So in ordinary times nobody meets
-// the rule. Filling the 2 GiB that can be had for free takes half a million accounts, and then costs others one reserve for each 2 KiB.
-func ReservesFor(owned, total uint64) uint32 {
-	return uint32((owned - min(owned, FreeBytes(total)) + bytesPerReserve - 1) / bytesPerReserve)
+// Each account has 16 MiB for free, and that halves with each 64th of the limit. So in ordinary times nobody meets
+// the rule. By default, filling the 2 GiB that can be had for free takes half a million accounts, and then costs others one reserve for each 2 KiB.
+func ReservesFor(owned, total uint64, limit RecordLimit) uint32 {
+	return uint32((owned - min(owned, FreeBytes(total, limit)) + bytesPerReserve - 1) / bytesPerReserve)
 }
 
 // FreeBytes returns the size of the records that an account can own without a reserve: see [ReservesFor].
-func FreeBytes(total uint64) uint64 { return mostFreeBytes >> (total / freeBytesHalve) }
+func FreeBytes(total uint64, limit RecordLimit) uint64 {
+	return mostFreeBytes >> (total / (limit.Bytes() / halvings))
+}
 
 // Accounts is the part of a [Ledger] that holds the accounts' standings.
 type Accounts interface {

@@ -24,6 +24,8 @@ func (s *sample) version5Vectors() object {
 	return object{
 		"headers": headers, "later_reason": object{"receipt": declined, "leaf": declined.Leaf()},
 		"refunds":       refundVectors(),
+		"record_limit":  s.recordLimitVector(),
+		"payouts":       s.payoutVectors(),
 		"absence":       s.absenceVectors(),
 		"place":         object{"seq": 7, "index": 262_143, "encoded": Bytes(AppendPlace(nil, 7, 262_143))},
 		"later_genesis": object{"genesis": later, "chain_id": must(NewNetwork(later)).ID},

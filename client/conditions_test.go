@@ -162,7 +162,7 @@ func (m *market) deal() {
 	must(t, errorOf(m.Capture(ctx, m.shop, nil, client.Capture{Hold: m.captured, All: true}, chain.Locked)))
 	must(t, errorOf(m.Capture(ctx, m.shop, nil, client.Capture{Hold: m.open, Amount: 1, KeepOpen: true, Reference: "old"}, chain.Locked)))
 	must(t, errorOf(m.Refund(ctx, m.shop, m.index, client.Refund{Payment: m.paid.ID(), Amount: 1, Reference: "old"}, chain.Locked)))
-	must(t, errorOf(m.PayOut(ctx, m.shop, client.Payout{ID: "old", Rows: wages})))
+	must(t, errorOf(m.PayOut(ctx, m.shop, client.Payout{ID: dated("old"), Rows: wages})))
 	var err error
 	m.issue, err = m.draftIssue(ctx)
 	must(t, err)
@@ -337,7 +337,7 @@ func (m *market) shopCalls() (calls []call) {
 		}}, call{"Refund, " + name, "ok", traits, func(ctx context.Context, l chain.Level) (chain.Level, error) {
 			return levelOf(m.Refund(ctx, m.shop, m.index, client.Refund{Payment: m.paid.ID(), Amount: 1, Reference: name}, l))
 		}}, call{"PayOut, " + name, "ok", takesNoLevel, func(ctx context.Context, _ chain.Level) (chain.Level, error) {
-			return noLevel(m.PayOut(ctx, m.shop, client.Payout{ID: name, Rows: wages}))
+			return noLevel(m.PayOut(ctx, m.shop, client.Payout{ID: dated(name), Rows: wages}))
 		}})
 	}
 	submit := func(ctx context.Context, act *chain.Act, l chain.Level) (chain.Level, error) {

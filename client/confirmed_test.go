@@ -132,12 +132,12 @@ func TestManyEarlierRowsDoNotCostAProofEach(t *testing.T) {
 	for _, nodes := range []int{1, 2} {
 		memnet.Run(t, fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
 			f, rows := startForgetful(t, 1000, rpc.Limits{}), slices.Repeat(payroll().Rows[:1], 301)
-			_, err := f.payOut(client.Payout{ID: "May", Rows: rows[:300]})
+			_, err := f.payOut(client.Payout{ID: dated("May"), Rows: rows[:300]})
 			must(t, err)
 			f.connectTo(f.twoHonestNodes()[:nodes]...)
 			for _, dryRun := range []bool{true, false} {
 				checks := 0
-				results, err := f.PayOut(f.ctx, f.AccountKeys[0], client.Payout{ID: "May", Rows: rows, DryRun: dryRun, OnCheck: func() { checks++ }})
+				results, err := f.PayOut(f.ctx, f.AccountKeys[0], client.Payout{ID: dated("May"), Rows: rows, DryRun: dryRun, OnCheck: func() { checks++ }})
 				if must(t, err); checks > 1 || results[299].State != client.RowAlreadyPaid || results[300].State.IsPaid() == dryRun {
 					t.Errorf("got %v after %d checks", results[299:], checks)
 				}
@@ -150,9 +150,9 @@ func TestOneNodeCannotCallAChangedRowPaidAmongMany(t *testing.T) {
 	for _, honest := range []int{1, 2} {
 		memnet.Run(t, fmt.Sprint(honest, " others"), func(t *testing.T) {
 			f, rows := startForgetful(t, 1000, rpc.Limits{}), slices.Repeat(payroll().Rows[:1], 300)
-			_, err := f.payOut(client.Payout{ID: "May", Rows: rows})
+			_, err := f.payOut(client.Payout{ID: dated("May"), Rows: rows})
 			must(t, err)
-			last := chain.PayoutRow{Payout: chain.PayoutNamed("May"), Payer: f.Address(0), Payee: cafe, Amount: rows[0].Amount, Reference: rows[0].Reference}
+			last := chain.PayoutRow{Payout: chain.PayoutNamed(dated("May")), Payer: f.Address(0), Payee: cafe, Amount: rows[0].Amount, Reference: rows[0].Reference}
 			rows[299].Payee = cafe
 			liar := f.altering(api.MethodRecords, func(result any) any {
 				answer := result.(map[string]any)
@@ -163,7 +163,7 @@ func TestOneNodeCannotCallAChangedRowPaidAmongMany(t *testing.T) {
 				return result
 			})
 			f.connectTo(append([]string{liar}, f.twoHonestNodes()[:honest]...)...)
-			_, err = f.PayOut(f.ctx, f.AccountKeys[0], client.Payout{ID: "May", Rows: rows, DryRun: true})
+			_, err = f.PayOut(f.ctx, f.AccountKeys[0], client.Payout{ID: dated("May"), Rows: rows, DryRun: true})
 			equal(t, err != nil && strings.Contains(err.Error(), "row 300"), true)
 		})
 	}
@@ -180,24 +180,24 @@ func TestOneNodeCannotCallAPaidRowDeclined(t *testing.T) {
 			return answer
 		})
 		f.reconnect(client.Config{URLs: []string{liar, f.Nodes[0].URL}})
-		_, err := f.PayOut(f.ctx, f.AccountKeys[0], client.Payout{ID: "May", Rows: payroll().Rows[:2]})
+		_, err := f.PayOut(f.ctx, f.AccountKeys[0], client.Payout{ID: dated("May"), Rows: payroll().Rows[:2]})
 		must(t, err)
 	})
 }
 
 func TestOneNodeCannotCallAChangedRowPaid(t *testing.T) {
 	for name, rerun := range map[string]client.Payout{
-		"alone":        {ID: "May", Rows: payroll().Rows[:2]},
-		"in a dry run": {ID: "May", Rows: payroll().Rows[:2], DryRun: true},
-		"with another": {ID: "May", Rows: payroll().Rows[:3]},
+		"alone":        {ID: dated("May"), Rows: payroll().Rows[:2]},
+		"in a dry run": {ID: dated("May"), Rows: payroll().Rows[:2], DryRun: true},
+		"with another": {ID: dated("May"), Rows: payroll().Rows[:3]},
 	} {
 		memnet.Run(t, name, func(t *testing.T) {
 			f := startForgetful(t, 1000, rpc.Limits{})
-			_, err := f.payOut(client.Payout{ID: "May", Rows: rerun.Rows[:2]})
+			_, err := f.payOut(client.Payout{ID: dated("May"), Rows: rerun.Rows[:2]})
 			must(t, err)
 			left, row := f.has(f.Address(0)), &rerun.Rows[1]
 			row.Payee = cafe
-			changed := chain.PayoutRow{Payout: chain.PayoutNamed("May"), Payer: f.Address(0), Payee: cafe, Amount: row.Amount, Reference: row.Reference}
+			changed := chain.PayoutRow{Payout: chain.PayoutNamed(dated("May")), Payer: f.Address(0), Payee: cafe, Amount: row.Amount, Reference: row.Reference}
 			f.lieAboutRecords(func(record map[string]any) []any {
 				if !isRow(record) {
 					return []any{record}
@@ -215,7 +215,7 @@ func TestOneNodeCannotCallAChangedRowPaid(t *testing.T) {
 
 func TestADryRunShowsProgressWhileItProvesEarlierRows(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
-		f, payout := startForgetful(t, 1000, rpc.Limits{}), client.Payout{ID: "May", Rows: payroll().Rows[:3]}
+		f, payout := startForgetful(t, 1000, rpc.Limits{}), client.Payout{ID: dated("May"), Rows: payroll().Rows[:3]}
 		_, err := f.payOut(payout)
 		must(t, err)
 		checked := 0
@@ -230,7 +230,7 @@ func isRow(record map[string]any) bool { return strings.HasPrefix(record["key"].
 
 func TestOneNodeCannotMakeAPayoutLookChanged(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
-		f, payout := startForgetful(t, 1000, rpc.Limits{}), client.Payout{ID: "May", Rows: payroll().Rows[:2]}
+		f, payout := startForgetful(t, 1000, rpc.Limits{}), client.Payout{ID: dated("May"), Rows: payroll().Rows[:2]}
 		_, err := f.payOut(payout)
 		must(t, err)
 		f.lieAboutRecords(func(record map[string]any) []any {
@@ -249,7 +249,7 @@ func TestAPayoutThatIsCutOffCallsNoRowPaidOnANodesWord(t *testing.T) {
 		f := startForgetful(t, 1000, rpc.Limits{})
 		ctx, cut := context.WithCancel(f.ctx)
 		defer cut()
-		results, _ := f.PayOut(ctx, f.AccountKeys[0], client.Payout{ID: "May", Rows: payroll().Rows[:1], OnResult: func(int, client.RowResult) { cut() }})
+		results, _ := f.PayOut(ctx, f.AccountKeys[0], client.Payout{ID: dated("May"), Rows: payroll().Rows[:1], OnResult: func(int, client.RowResult) { cut() }})
 		equal(t, results[0].State, client.RowUndecided)
 	})
 }
@@ -324,7 +324,7 @@ func TestAnIndexThatFailsDoesNotSecondAClosure(t *testing.T) {
 
 func TestOneNodesTimeDoesNotCloseAPayout(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
-		f, payout := startForgetful(t, 1000, rpc.Limits{}), client.Payout{ID: "May", Rows: payroll().Rows[:2]}
+		f, payout := startForgetful(t, 1000, rpc.Limits{}), client.Payout{ID: dated("May"), Rows: payroll().Rows[:2]}
 		_, err := f.payOut(payout)
 		must(t, err)
 		liar := f.altering(api.MethodStatus, func(result any) any {
@@ -342,7 +342,7 @@ func TestASilentNodeIsNotAwaitedForEachPrunedRow(t *testing.T) {
 	for _, place := range []int{1, 2} {
 		memnet.Run(t, fmt.Sprint("node ", place), func(t *testing.T) {
 			f := startForgetful(t, 8, rpc.Limits{})
-			payout := client.Payout{ID: "May", Rows: slices.Repeat(payroll().Rows[:1], 2*api.MaxRecordKeys)}
+			payout := client.Payout{ID: dated("May"), Rows: slices.Repeat(payroll().Rows[:1], 2*api.MaxRecordKeys)}
 			_, err := f.payOut(payout)
 			must(t, err)
 			f.skip(day)
@@ -370,7 +370,7 @@ func TestOneNodeCannotHidePaidRowsFromADryRun(t *testing.T) {
 	} {
 		memnet.Run(t, name, func(t *testing.T) {
 			f := startForgetful(t, 1000, rpc.Limits{})
-			_, err := f.payOut(client.Payout{ID: "May", Rows: payroll().Rows[:1]})
+			_, err := f.payOut(client.Payout{ID: dated("May"), Rows: payroll().Rows[:1]})
 			must(t, err)
 			if c.age > 0 {
 				f.skip(c.age)
@@ -380,7 +380,7 @@ func TestOneNodeCannotHidePaidRowsFromADryRun(t *testing.T) {
 				return result
 			})
 			f.connectTo(append([]string{liar}, f.twoHonestNodes()...)...)
-			results, err := f.PayOut(f.ctx, f.AccountKeys[0], client.Payout{ID: "May", Rows: c.rows, DryRun: true})
+			results, err := f.PayOut(f.ctx, f.AccountKeys[0], client.Payout{ID: dated("May"), Rows: c.rows, DryRun: true})
 			if !errors.Is(err, c.want) {
 				t.Fatalf("got %v, want %v", err, c.want)
 			} else if err == nil {
@@ -413,7 +413,7 @@ func TestASlowReceiptProvesAHoldThatNoSecondNodeCanConfirm(t *testing.T) {
 
 func TestOneNodeCannotGiveAnEarlierRowAFalseID(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
-		f, payout := startForgetful(t, 1000, rpc.Limits{}), client.Payout{ID: "May", Rows: payroll().Rows[:1]}
+		f, payout := startForgetful(t, 1000, rpc.Limits{}), client.Payout{ID: dated("May"), Rows: payroll().Rows[:1]}
 		pay := func() client.RowResult {
 			results, err := f.PayOut(f.ctx, f.AccountKeys[0], payout)
 			must(t, err)
@@ -434,7 +434,7 @@ func TestOneNodeCannotGiveAnEarlierRowAFalseID(t *testing.T) {
 func TestTheIDsOfManyEarlierRowsAreNotWorthAProofEach(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		f, checks := startForgetful(t, 1000, rpc.Limits{}), 0
-		payout := client.Payout{ID: "May", Rows: slices.Repeat(payroll().Rows[:1], 300), OnCheck: func() { checks++ }}
+		payout := client.Payout{ID: dated("May"), Rows: slices.Repeat(payroll().Rows[:1], 300), OnCheck: func() { checks++ }}
 		_, err := f.payOut(payout)
 		must(t, err)
 		cord := rpctest.NewCord(f.ctx, f.net, f.Nodes[0].URL)

@@ -102,7 +102,7 @@ func TestAClientsOnlyNodeGetsNoLieBelieved(t *testing.T) {
 			calls := slices.DeleteFunc(m.repeatableCalls(), func(c call) bool { return c.traits&ofThePast == 0 })
 			slices.SortFunc(calls, func(a, b call) int { return slices.Compare([]string{a.name, a.want}, []string{b.name, b.want}) })
 			calls = append(calls, call{"a changed payout", "", 0, func(ctx context.Context, _ chain.Level) (chain.Level, error) {
-				return noLevel(m.PayOut(ctx, m.shop, client.Payout{ID: "old", Rows: []client.PayoutRow{wages[0], {Payee: cafe, Amount: 3}}}))
+				return noLevel(m.PayOut(ctx, m.shop, client.Payout{ID: dated("old"), Rows: []client.PayoutRow{wages[0], {Payee: cafe, Amount: 3}}}))
 			}}, call{"a new purchase", "ok", 0, func(ctx context.Context, level chain.Level) (chain.Level, error) {
 				if err := m.payAndCompare(ctx, honest, level); err != nil {
 					t.Error(err)

@@ -19,6 +19,7 @@ import (
 // A Payout is many payments from one account, such as a payroll.
 type Payout struct {
 	// ID is the payer's name for it, such as "salaries-2027-01". Under one name, each row is paid at most once, ever.
+	// It must hold a date or a month, and the payout closes 35 days after that. Padding and the form of accents do not count.
 	ID   string
 	Rows []PayoutRow
 	// DryRun makes all the checks and finds what has been paid, but sends nothing.
@@ -76,7 +77,7 @@ var ErrPayoutIncomplete = errors.New("the payout is incomplete")
 // Without an error, all rows are paid and final. With or without one, the validators' keys prove each result that is paid or declined.
 // If other calls' rows can be proven in no cheaper way, it sends them again, and the ledger declines them as already paid.
 // A dry run cannot do that, so it is a preview: what it cannot prove is the word of two nodes, or of the client's only one.
-// If it returns no results it has sent nothing: see [ErrPayoutClosed], [ErrPayoutChanged], [ErrPayoutFunds], [DeniedError] and [RowError].
+// If it returns no results it has paid nothing: see [ErrPayoutDate], [ErrPayoutClosed], [ErrPayoutChanged], [ErrPayoutFunds], [DeniedError] and [RowError].
 // Otherwise there is one for each row, and an error wraps [ErrPayoutIncomplete].
 func (c *Client) PayOut(ctx context.Context, key Signer, payout Payout) ([]RowResult, error) {
 	ctx = ReadAs(ctx, key)
@@ -172,12 +173,13 @@ func (r *payoutRun) pursueRow(ctx context.Context, i int, plan chain.PayoutPlan)
 	if err != nil {
 		return nil, err
 	}
-	terms, err := r.names[i].Purchase(plan, chain.ExpiryAt(now.Add(chain.DefaultLifetime)), newSalt())
+	terms, err := r.rowToSend(i).Purchase(plan, chain.ExpiryAt(now.Add(chain.DefaultLifetime)), newSalt())
 	purchase := Purchase{ChainID: r.Network().ID, Purchase: terms}
 	return &pursuit{tour: r.nodes.tour(), id: purchase.ID(), key: r.key, purchase: purchase}, err
 }
 
 func (r *payoutRun) attemptRow(ctx context.Context, i int) error {
+	dated := r.isDated()
 	p, err := r.pursueRow(ctx, i, r.planned)
 	if err != nil {
 		return err
@@ -194,9 +196,11 @@ func (r *payoutRun) attemptRow(ctx context.Context, i int) error {
 			r.note(i, RowResult{State: RowUndecided, ID: p.id})
 			return cmp.Or(err, fmt.Errorf("%w: the node hides the payment of row %d", chain.ErrProof, i+1))
 		}
+	case declined && decline.Receipt.Reason == chain.PayoutDate && !dated && r.isDated(): // The chain has just switched.
+		return r.attemptRow(ctx, i)
 	case declined:
 		r.note(i, RowResult{State: RowDeclined, ID: p.id, Reason: decline.Receipt.Reason})
-		if decline.Receipt.Reason != chain.PayoutChanged {
+		if decline.Receipt.Reason != chain.PayoutChanged && decline.Receipt.Reason != chain.PayoutDate {
 			return nil
 		}
 	case verdictOn(err).Why == "":

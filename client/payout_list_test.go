@@ -35,9 +35,9 @@ func TestAPayoutsListDoesNotFollowFromItsRows(t *testing.T) {
 		lists := map[chain.PayoutList]bool{}
 		for _, key := range []int{0, 0, 1, 2, 2} {
 			f := startForgetful(t, 1000, rpc.Limits{})
-			_, err := f.PayOut(f.ctx, f.payoutKeys()[key], client.Payout{ID: "May", Rows: payroll().Rows[:2]})
+			_, err := f.PayOut(f.ctx, f.payoutKeys()[key], client.Payout{ID: dated("May"), Rows: payroll().Rows[:2]})
 			must(t, err)
-			found, err := f.Records(f.ctx, chain.Final, chain.PayoutNamed("May").RecordKey(f.Address(0)))
+			found, err := f.Records(f.ctx, chain.Final, chain.PayoutNamed(dated("May")).RecordKey(f.Address(0)))
 			must(t, err)
 			lists[chain.ReadPayoutState(&found.Records[0]).List] = true
 		}
@@ -54,7 +54,7 @@ func TestRunsWithDifferentKeysAtOnceAllSucceed(t *testing.T) {
 			rows := append(payroll().Rows[60*i:], payroll().Rows[:60*i]...)
 			runs.Go(func() error {
 				told := 0
-				_, err := f.PayOut(f.ctx, key, client.Payout{ID: "May", Rows: rows, Rate: 20, OnResult: func(int, client.RowResult) { told++ }})
+				_, err := f.PayOut(f.ctx, key, client.Payout{ID: dated("May"), Rows: rows, Rate: 20, OnResult: func(int, client.RowResult) { told++ }})
 				equal(t, told, 200)
 				return err
 			})
@@ -69,7 +69,7 @@ func TestAnotherKeyFinishesAPayoutUntilItCloses(t *testing.T) {
 		f := startForgetful(t, 1000, rpc.Limits{})
 		keys := f.payoutKeys()
 		for i, key := range keys {
-			_, err := f.anotherClient().PayOut(f.ctx, key, client.Payout{ID: "January", Rows: payroll().Rows[:100+50*i]})
+			_, err := f.anotherClient().PayOut(f.ctx, key, client.Payout{ID: dated("January"), Rows: payroll().Rows[:100+50*i]})
 			must(t, err)
 			f.skip(14 * day)
 		}

@@ -83,7 +83,7 @@ func (m means) cover(rows []PayoutRow, results []RowResult) error {
 
 // coverRecords knows only the least that the rows' records can need. A crowded ledger asks for more.
 func (m means) coverRecords(rows int, left chain.Amount) error {
-	reserves := chain.ReservesFor(m.standing.Stored+chain.PayoutStorage(rows), 0)
+	reserves := chain.ReservesFor(m.standing.Stored+chain.PayoutStorage(rows), 0, chain.DefaultRecordLimit)
 	switch {
 	case m.reserve == 0:
 	case m.key.Budget != 0 && reserves > max(m.standing.Reserves, chain.MaxReservesByLimitedKey):

@@ -9,7 +9,7 @@ import (
 )
 
 func TestAPayoutIsRefusedIfAFreezeOrItsRecordsWouldStopIt(t *testing.T) {
-	const count, reserves = 236_100, 109
+	const count, reserves = 236_100, 339
 	rows, results := slices.Repeat([]PayoutRow{{Amount: 1}}, count), slices.Repeat([]RowResult{{State: RowUnpaid}}, count)
 	enough := means{balance: count + 10*reserves, reserve: 10, key: chain.RootKey(chain.Address{1})}
 	if err := enough.cover(rows, results); err != nil {

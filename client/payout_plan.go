@@ -14,7 +14,7 @@ import (
 
 // The reasons for which [Client.PayOut] refuses a whole payout.
 var (
-	// ErrPayoutClosed means that the id was first used over [chain.PayoutLifetime] ago. It can never pay again.
+	// ErrPayoutClosed means that the id's date is over [chain.PayoutLifetime] ago, or for a payout from before version 5, its first row. It can never pay again.
 	ErrPayoutClosed = errors.New("the payout is closed")
 	// ErrPayoutChanged means that what was paid under the id is not among these rows, so one of them may be the same payment again.
 	ErrPayoutChanged = errors.New("the rows differ from those that were paid under this id")
@@ -37,6 +37,8 @@ func (e *RowError) Unwrap() error { return e.Err }
 func (r *payoutRun) plan(ctx context.Context) error {
 	if err := r.check(); err != nil {
 		return err
+	} else if err := r.cleanID(ctx); err != nil {
+		return err
 	}
 	r.names, r.results = r.nameRows(r.key.Account()), slices.Repeat([]RowResult{{State: RowUnpaid}}, len(r.Rows))
 	r.proven = make([]bool, len(r.Rows))
@@ -45,6 +47,9 @@ func (r *payoutRun) plan(ctx context.Context) error {
 		return err
 	}
 	state, err := r.recallEarlierRuns(ctx)
+	if err == nil && state.Rows == 0 {
+		err = r.checkDate(ctx)
+	}
 	if err == nil {
 		err = means.cover(r.Rows, r.results)
 	}
@@ -65,7 +70,7 @@ func (r *payoutRun) plan(ctx context.Context) error {
 
 func (p *Payout) check() error {
 	switch {
-	case p.ID == "":
+	case chain.CleanPayoutName(p.ID) == "":
 		return errors.New("a payout needs an id")
 	case len(p.Rows) == 0:
 		return errors.New("the payout has no rows")
@@ -86,8 +91,9 @@ func (p *Payout) check() error {
 
 func (p *Payout) nameRows(payer chain.Address) []chain.PayoutRow {
 	id, names, seen := chain.PayoutNamed(p.ID), make([]chain.PayoutRow, len(p.Rows)), map[PayoutRow]uint32{}
+	day := chain.PayoutDayOf(p.ID)
 	for i, row := range p.Rows {
-		names[i] = chain.PayoutRow{Payout: id, Payer: payer, Payee: row.Payee, Amount: row.Amount, Reference: row.Reference, Rank: seen[row]}
+		names[i] = chain.PayoutRow{Payout: id, Day: day, Payer: payer, Payee: row.Payee, Amount: row.Amount, Reference: row.Reference, Rank: seen[row]}
 		seen[row]++
 	}
 	return names
@@ -161,8 +167,8 @@ func (r *payoutRun) recallEarlierRuns(ctx context.Context) (chain.PayoutState, e
 }
 
 func closedPayout(state chain.PayoutState) error {
-	return fmt.Errorf("%w: it began on %s and paid %d rows for %v, but the chain no longer knows which", ErrPayoutClosed,
-		state.Closes.Time().Add(-chain.PayoutLifetime).Format(time.DateOnly), state.Rows, state.Total)
+	return fmt.Errorf("%w: it ended on %s and paid %d rows for %v, but the chain no longer knows which", ErrPayoutClosed,
+		state.Closes.Time().Format(time.DateOnly), state.Rows, state.Total)
 }
 
 // recallRows fails unless all the rows that the state counts are among this run's.

@@ -66,7 +66,7 @@ func TestAPayoutDoesNotBelieveANodeThatGivesNoProofAtAll(t *testing.T) {
 		c, err := client.Connect(f.ctx, client.Config{DialContext: dial, URLs: f.URLs()[:1], Token: "kestrel_payer"})
 		must(t, err)
 		defer c.Close()
-		results, err := c.PayOut(f.ctx, f.AccountKeys[0], client.Payout{ID: "May", Rows: payroll().Rows[:1]})
+		results, err := c.PayOut(f.ctx, f.AccountKeys[0], client.Payout{ID: dated("May"), Rows: payroll().Rows[:1]})
 		if !errors.Is(err, client.ErrPayoutIncomplete) {
 			t.Fatalf("got %v, want an incomplete payout", err)
 		}
@@ -76,7 +76,7 @@ func TestAPayoutDoesNotBelieveANodeThatGivesNoProofAtAll(t *testing.T) {
 
 func TestRowsThatNoNodeCanProveAreProvenByTheLedgersDecline(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
-		f, payout := startWithholding(t), client.Payout{ID: "May", Rows: payroll().Rows[:3]}
+		f, payout := startWithholding(t), client.Payout{ID: dated("May"), Rows: payroll().Rows[:3]}
 		_, err := f.payOut(payout)
 		must(t, err)
 		f.skip(day)
@@ -89,12 +89,12 @@ func TestRowsThatNoNodeCanProveAreProvenByTheLedgersDecline(t *testing.T) {
 
 func TestAnOnlyNodeCannotCallAChangedRowPaidByPleadingThatItHasNoProof(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
-		f, payout := startForgetful(t, 8, rpc.Limits{}), client.Payout{ID: "May", Rows: payroll().Rows[:1]}
+		f, payout := startForgetful(t, 8, rpc.Limits{}), client.Payout{ID: dated("May"), Rows: payroll().Rows[:1]}
 		_, err := f.payOut(payout)
 		must(t, err)
 		f.skip(day)
 		payout.Rows[0].Payee = cafe
-		changed := chain.PayoutRow{Payout: chain.PayoutNamed("May"), Payer: f.Address(0), Payee: cafe, Amount: payout.Rows[0].Amount, Reference: payout.Rows[0].Reference}
+		changed := chain.PayoutRow{Payout: chain.PayoutNamed(dated("May")), Payer: f.Address(0), Payee: cafe, Amount: payout.Rows[0].Amount, Reference: payout.Rows[0].Reference}
 		seenState := false
 		liar := f.altering(api.MethodRecords, func(result any) any {
 			answer := result.(map[string]any)
@@ -140,7 +140,7 @@ func TestARowThatAnotherRunHasJustPaidIsNotMissedAtANodeThatLags(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		f, rows := startIn(t, chain.LatestProtocol, 2), payroll().Rows[:2]
 		f.Run()
-		_, err := f.payOut(client.Payout{ID: "May", Rows: rows[:1]})
+		_, err := f.payOut(client.Payout{ID: dated("May"), Rows: rows[:1]})
 		must(t, err)
 		nodes, broken := f.Nodes, new(atomic.Bool)
 		dial := func(ctx context.Context, network, address string) (net.Conn, error) {
@@ -156,12 +156,12 @@ func TestARowThatAnotherRunHasJustPaidIsNotMissedAtANodeThatLags(t *testing.T) {
 		overtake := func(row int, _ client.RowResult) {
 			if row == 0 {
 				f.BetweenSteps(func() { f.Nodes = nodes[:1] })
-				_, err := f.payOut(client.Payout{ID: "May", Rows: rows})
+				_, err := f.payOut(client.Payout{ID: dated("May"), Rows: rows})
 				must(t, err)
 				time.AfterFunc(2*time.Second, func() { f.BetweenSteps(func() { f.Nodes = nodes }) })
 			}
 		}
-		results, err := c.PayOut(f.ctx, f.AccountKeys[0], client.Payout{ID: "May", Rows: rows, OnResult: overtake})
+		results, err := c.PayOut(f.ctx, f.AccountKeys[0], client.Payout{ID: dated("May"), Rows: rows, OnResult: overtake})
 		time.Sleep(2 * time.Second)
 		must(t, err)
 		equal(t, broken.Load(), true)

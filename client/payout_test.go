@@ -19,7 +19,7 @@ import (
 
 // payroll has equal rows, and rows that differ only in their amounts. Each of its ten payees gets 40.
 func payroll() client.Payout {
-	payout := client.Payout{ID: "January"}
+	payout := client.Payout{ID: dated("January")}
 	for i := range 200 {
 		payout.Rows = append(payout.Rows, client.PayoutRow{Payee: chain.Address{1, byte(i % 10)}, Amount: chain.Amount(1 + i/100*2), Reference: fmt.Sprint(i % 50)})
 	}
@@ -99,17 +99,18 @@ func TestAPayoutThatCouldPayTwiceOrInPartIsRefused(t *testing.T) {
 		}
 		refused(client.ErrPayoutChanged, func(p *client.Payout) { p.Rows[3].Amount++ })
 		refused(client.ErrPayoutChanged, func(p *client.Payout) { p.Rows[3].Reference = "03" })
-		refused(client.ErrPayoutFunds, func(p *client.Payout) { p.ID, p.Rows[199].Amount = "February", chaintest.Funds-500 })
+		refused(client.ErrPayoutFunds, func(p *client.Payout) { p.ID, p.Rows[199].Amount = dated("February"), chaintest.Funds-500 })
 		f.skip(chain.PayoutLifetime)
 		refused(client.ErrPayoutClosed, func(*client.Payout) {})
 
 		// The ledger refuses it too, if a client does not ask first.
 		purchase := f.prepare(1, f.Ahead+chain.DefaultLifetime)
-		row := chain.PayoutRow{Payout: chain.PayoutNamed("January"), Payer: f.Address(0), Payee: chain.Address{1}, Amount: 1, Reference: "0"}
+		row := chain.PayoutRow{Payout: chain.PayoutNamed(dated("January")), Payer: f.Address(0), Payee: chain.Address{1}, Amount: 1, Reference: "0", Day: chain.PayoutDayOf(dated(""))}
 		purchase.Purchase, err = row.Purchase(chain.PayoutPlan{}, purchase.Expiry, purchase.Salt)
 		must(t, err)
 		_, err = f.pay(purchase, chain.Final)
-		equal(t, errors.Is(err, client.ErrExpired), true)
+		decline, declined := errors.AsType[*client.DeclinedError](err)
+		equal(t, declined && decline.Receipt.Reason == chain.PayoutDate, true)
 		f.checkPaidOnce()
 	})
 }
@@ -197,10 +198,10 @@ func TestARowThatIsAddedWhileAnotherRunIsPayingMakesNoneBePaidTwice(t *testing.T
 		f, payee := startForgetful(t, 1000, rpc.Limits{}), chain.Address{2}
 		rows := append(payroll().Rows[:40], client.PayoutRow{Payee: payee, Amount: 10}, client.PayoutRow{Payee: payee, Amount: 5})
 		var slow sync.WaitGroup
-		slow.Go(func() { _, _ = f.payOut(client.Payout{ID: "May", Rows: rows, Rate: 20}) }) // It stops where the two differ.
-		_, _ = f.payOut(client.Payout{ID: "May", Rows: rows[:41]})
+		slow.Go(func() { _, _ = f.payOut(client.Payout{ID: dated("May"), Rows: rows, Rate: 20}) }) // It stops where the two differ.
+		_, _ = f.payOut(client.Payout{ID: dated("May"), Rows: rows[:41]})
 		slow.Wait()
-		_, err := f.payOut(client.Payout{ID: "May", Rows: rows})
+		_, err := f.payOut(client.Payout{ID: dated("May"), Rows: rows})
 		equal(t, f.has(payee), 15)
 		must(t, err)
 	})
@@ -209,10 +210,10 @@ func TestARowThatIsAddedWhileAnotherRunIsPayingMakesNoneBePaidTwice(t *testing.T
 // overtake pays a common row and then the stale ones, but lets a rival run in between the second run's plan and its first payment.
 func (f *fixture) overtake(stale []client.PayoutRow, rival client.Payout) (rivals map[client.RowState]int, _ error) {
 	common := []client.PayoutRow{{Payee: chain.Address{1}, Amount: 1}}
-	_, err := f.payOut(client.Payout{ID: "May", Rows: common})
+	_, err := f.payOut(client.Payout{ID: dated("May"), Rows: common})
 	must(f.t, err)
-	rival.ID, rival.Rows = "May", slices.Concat(common, rival.Rows)
-	_, err = f.payOut(client.Payout{ID: "May", Rows: slices.Concat(common, stale), OnResult: func(row int, _ client.RowResult) {
+	rival.ID, rival.Rows = dated("May"), slices.Concat(common, rival.Rows)
+	_, err = f.payOut(client.Payout{ID: dated("May"), Rows: slices.Concat(common, stale), OnResult: func(row int, _ client.RowResult) {
 		if row == 0 {
 			rivals, _ = f.payOut(rival)
 		}
@@ -256,7 +257,7 @@ func TestTwoFilesAtOncePayTheRowBesideADeclinedOneOnce(t *testing.T) {
 		counts, err := f.overtake(rows[1:], client.Payout{Rows: rows, Rate: 1, OnResult: func(row int, _ client.RowResult) {
 			if row < 2 {
 				all := []client.PayoutRow{{Payee: f.Address(1 - row), Amount: chaintest.Funds - 1}}
-				_, err := f.PayOut(f.ctx, f.AccountKeys[row], client.Payout{ID: "all", Rows: all})
+				_, err := f.PayOut(f.ctx, f.AccountKeys[row], client.Payout{ID: dated("all"), Rows: all})
 				equal(t, err, nil)
 			}
 		}})
@@ -272,7 +273,7 @@ func TestAKeyThatMayOnlyPayCannotUseUpAPayoutsID(t *testing.T) {
 		_, err := f.AuthorizeKey(f.ctx, f.AccountKeys[0], gym.Account(), chain.Grant{Rights: chain.MayPay, Budget: 1}, chain.Final)
 		must(t, err)
 		purchase := f.prepare(1, chain.DefaultLifetime)
-		row := chain.PayoutRow{Payout: chain.PayoutNamed("January"), Payer: f.Address(0), Payee: gym.Account(), Amount: 1}
+		row := chain.PayoutRow{Payout: chain.PayoutNamed(dated("January")), Payer: f.Address(0), Payee: gym.Account(), Amount: 1}
 		purchase.Purchase, err = row.Purchase(chain.PayoutPlan{}, purchase.Expiry, purchase.Salt)
 		must(t, err)
 		_, err = f.Pay(f.ctx, client.OnBehalfOf(f.Address(0), gym), purchase, chain.Locked)
@@ -291,11 +292,11 @@ func TestADryRunRefusesWhatCouldPayTwiceOrInPart(t *testing.T) {
 			_, err := f.payOut(client.Payout{ID: id, DryRun: true, Rows: []client.PayoutRow{{Payee: f.Address(1), Amount: amount}}})
 			return err
 		}
-		must(t, dryRun("märz", 10))
-		if _, ofRow := errors.AsType[*client.RowError](dryRun("märz", 15)); !ofRow {
+		must(t, dryRun(dated("märz"), 10))
+		if _, ofRow := errors.AsType[*client.RowError](dryRun(dated("märz"), 15)); !ofRow {
 			t.Error("an amount below the smallest unit passed")
 		}
-		for _, id := range []string{"ma\u0308rz", "märz\r", " märz", "\ufeffmärz"} {
+		for _, id := range []string{dated("mä\trz"), " \r\n", "märz"} {
 			if dryRun(id, 10) == nil {
 				t.Errorf("the id %+q passed", id)
 			}
@@ -305,7 +306,7 @@ func TestADryRunRefusesWhatCouldPayTwiceOrInPart(t *testing.T) {
 
 // beginAs pays the payroll's first row under any id, as version 0.2.0 did.
 func (f *fixture) beginAs(id string) {
-	row := chain.PayoutRow{Payout: chain.PayoutNamed(id), Payer: f.Address(0), Payee: chain.Address{1}, Amount: 1, Reference: "0"}
+	row := chain.PayoutRow{Payout: chain.PayoutNamed(id), Day: chain.PayoutDayOf(id), Payer: f.Address(0), Payee: chain.Address{1}, Amount: 1, Reference: "0"}
 	first, err := row.Purchase(chain.PayoutPlan{}, f.prepare(1, 0).Expiry, chain.Salt{})
 	must(f.t, err)
 	_, err = f.pay(client.Purchase{ChainID: f.Genesis.Network.ID, Purchase: first}, chain.Final)
@@ -313,11 +314,12 @@ func (f *fixture) beginAs(id string) {
 }
 
 func TestAPayoutThatBeganUnderADoubtfulIDIsFinishedOnlyUnderThat(t *testing.T) {
-	for _, id := range []string{"märz\r", "ma\u0308rz", "\ufeffma\u0308rz\r\n", " märz ", "märz        ", fmt.Sprintf("%-64s", "märz")} {
+	clean, decomposed := dated("märz"), dated("ma\u0308rz")
+	for _, id := range []string{clean + "\r", decomposed, "\ufeff" + decomposed + "\r\n", " " + clean + " ", clean + "        ", fmt.Sprintf("%-64s", clean)} {
 		memnet.Run(t, id, func(t *testing.T) {
 			f, payout := startForgetful(t, 1000, rpc.Limits{}), payroll()
 			f.beginAs(id)
-			payout.ID = "märz"
+			payout.ID = dated("märz")
 			if _, err := f.payOut(payout); !errors.Is(err, client.ErrDoubtfulName) {
 				t.Fatalf("after %+q: %v", id, err)
 			}

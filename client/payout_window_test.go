@@ -39,7 +39,7 @@ func TestAPayoutKeepsPaceWithItsSigner(t *testing.T) {
 		memnet.Run(t, fmt.Sprint(c.takes), func(t *testing.T) {
 			f := startForgetful(t, 1000, rpc.Limits{})
 			key, began := &keyService{Signer: f.AccountKeys[0], takes: c.takes, queue: make(chan struct{}, c.atOnce)}, time.Now()
-			_, err := f.PayOut(f.ctx, key, client.Payout{ID: "May", Rows: slices.Repeat(payroll().Rows[:1], c.rows)})
+			_, err := f.PayOut(f.ctx, key, client.Payout{ID: dated("May"), Rows: slices.Repeat(payroll().Rows[:1], c.rows)})
 			if must(t, err); int(key.made.Load()) > c.rows+1 || time.Since(began) > c.within {
 				t.Errorf("it took %d signatures and %v", key.made.Load(), time.Since(began))
 			}
@@ -52,7 +52,7 @@ func TestAPayoutOutlastsItsSignersSlowingDown(t *testing.T) {
 		f := startForgetful(t, 1000, rpc.Limits{})
 		key := &keyService{Signer: f.AccountKeys[0], takes: 50 * time.Millisecond, queue: make(chan struct{}, 1)}
 		key.made.Store(-600)
-		must(t, errorOf(f.PayOut(f.ctx, key, client.Payout{ID: "May", Rows: slices.Repeat(payroll().Rows[:1], 1600)})))
+		must(t, errorOf(f.PayOut(f.ctx, key, client.Payout{ID: dated("May"), Rows: slices.Repeat(payroll().Rows[:1], 1600)})))
 	})
 }
 
@@ -60,10 +60,10 @@ func TestRowsThatARivalPaidWithTheWholeBudgetAreNotCalledUnpaid(t *testing.T) {
 	testKeys(t, func(t *testing.T, f keysFixture) {
 		_, key := f.add(1, chain.Grant{Rights: chain.MayPayOut, Budget: 3})
 		rows := slices.Repeat([]client.PayoutRow{{Payee: cafe, Amount: 1}}, 3)
-		must(t, errorOf(f.PayOut(f.ctx, key, client.Payout{ID: "May", Rows: rows[:1]})))
-		results, err := f.PayOut(f.ctx, key, client.Payout{ID: "May", Rows: rows, OnResult: func(row int, _ client.RowResult) {
+		must(t, errorOf(f.PayOut(f.ctx, key, client.Payout{ID: dated("May"), Rows: rows[:1]})))
+		results, err := f.PayOut(f.ctx, key, client.Payout{ID: dated("May"), Rows: rows, OnResult: func(row int, _ client.RowResult) {
 			if row == 0 {
-				must(t, errorOf(f.anotherClient().PayOut(f.ctx, key, client.Payout{ID: "May", Rows: rows})))
+				must(t, errorOf(f.anotherClient().PayOut(f.ctx, key, client.Payout{ID: dated("May"), Rows: rows})))
 			}
 		}})
 		must(t, err)

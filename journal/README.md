@@ -66,6 +66,8 @@ Bugs have [a journal of their own](bugs/README.md).
 | [ledger-layers](ledger-layers.md) | Undo is dropping a layer, and heavy work lags behind finality. |
 | [ledger-side-by-side](ledger-side-by-side.md) | Look-ups, trials of payments and the state root run on all cores. Only the money moves in order. |
 | [records](records.md) | All lasting state lies in one log of records, with one proof and one bound on its growth. |
+| [proofs-of-absence](proofs-of-absence.md) | Each closed second and the paid links are tries of fingerprints under the state root, so one page proves a no. |
+| [dated-payouts](dated-payouts.md) | A payout's date is the one in its name, so its records can end. The operators set the limit on records. |
 | [serial-work](serial-work.md) | Sub-blocks are prepared as they arrive, roots and merges run beside the loop, and read nodes relay before they execute. |
 | [pipeline](pipeline.md) | Only the moving of money is serial. Bodies are written once, the index is read by the page, and packets go in batches. |
 | [the-slowest-percent](the-slowest-percent.md) | At high rates payments waited for fresh memory and for handovers. Nodes can reserve their heap, and a successor asks for votes while it syncs. |

@@ -1,5 +1,5 @@
 // Command payroll pays 10,000 people a cent each. Kill it at any moment and run it again: nobody is paid twice, though it saves nothing.
-// Start 'kestrel devnet', and give this the key file of a funded account and a name for the payroll. 'kestrel payout' does the same from a file.
+// Start 'kestrel devnet', and give this the key file of a funded account and a name for the payroll with its month, such as wages-2027-01. 'kestrel payout' does the same from a file.
 package main
 
 import (

@@ -20,6 +20,7 @@ type actDraftCommand struct {
 	Cap        draftCapCommand        `cmd:"" help:"Make an account an issuer, or change its cap."`
 	Reserve    draftReserveCommand    `cmd:"" help:"Change how many new accounts a day are free, and what those beyond them must keep."`
 	Unit       draftUnitCommand       `cmd:"" help:"Change the currency's smallest unit."`
+	Records    draftRecordsCommand    `cmd:"" help:"Change the limit on all accounts' holds, keys, paid links and payout rows."`
 	Compliance draftComplianceCommand `cmd:"" help:"Appoint the keys that may freeze accounts and seize their money."`
 	Freeze     draftFreezeCommand     `cmd:"" help:"Stop an account's payments under a case. A compliance key signs it."`
 	Unfreeze   draftUnfreezeCommand   `cmd:"" help:"Close one case of a frozen account. A compliance key signs it."`

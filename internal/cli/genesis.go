@@ -13,15 +13,16 @@ import (
 )
 
 type genesisCommand struct {
-	Dir        string            `arg:"" help:"The folder to make. It must not exist."`
-	Name       string            `required:"" help:"The network's name. It goes into the chain id, so never use one twice."`
-	Validators []chain.PublicKey `required:"" placeholder:"KEY" help:"The validators' public keys, in order."`
-	Accounts   string            `required:"" placeholder:"FILE" help:"The opening accounts: CSV with the header address,balance and balances in units."`
-	Operators  []chain.PublicKey `placeholder:"KEY" help:"The operators' offline public keys. More than two thirds of them approve each change. Without any, nothing can ever be changed."`
-	Currency   string            `default:"XXX" placeholder:"CODE" help:"The currency's code, such as EUR (default: ${default}, which is none)."`
-	Unit       smallestUnit      `placeholder:"AMOUNT" help:"The smallest amount that can be paid (default: the currency's in ISO 4217, such as 0.01 for EUR, or else 0.000001)."`
-	Protocol   chain.Protocol    `placeholder:"VERSION" help:"The version of the protocol in which the chain begins (default: the latest)."`
-	BeginBy    time.Time         `format:"2006-01-02" placeholder:"DATE" help:"The chain must be begun before this day, in UTC, so that rebuilt validators cannot begin it again later. It goes into the chain id (default: a week from today)."`
+	Dir         string            `arg:"" help:"The folder to make. It must not exist."`
+	Name        string            `required:"" help:"The network's name. It goes into the chain id, so never use one twice."`
+	Validators  []chain.PublicKey `required:"" placeholder:"KEY" help:"The validators' public keys, in order."`
+	Accounts    string            `required:"" placeholder:"FILE" help:"The opening accounts: CSV with the header address,balance and balances in units."`
+	Operators   []chain.PublicKey `placeholder:"KEY" help:"The operators' offline public keys. More than two thirds of them approve each change. Without any, nothing can ever be changed."`
+	Currency    string            `default:"XXX" placeholder:"CODE" help:"The currency's code, such as EUR (default: ${default}, which is none)."`
+	Unit        smallestUnit      `placeholder:"AMOUNT" help:"The smallest amount that can be paid (default: the currency's in ISO 4217, such as 0.01 for EUR, or else 0.000001)."`
+	Protocol    chain.Protocol    `placeholder:"VERSION" help:"The version of the protocol in which the chain begins (default: the latest)."`
+	BeginBy     time.Time         `format:"2006-01-02" placeholder:"DATE" help:"The chain must be begun before this day, in UTC, so that rebuilt validators cannot begin it again later. It goes into the chain id (default: a week from today)."`
+	RecordLimit recordLimit       `placeholder:"SIZE" help:"The most that all accounts' holds, keys, paid links and payout rows may take, from 1MiB to 16GiB (default: 8GiB)."`
 	reserveFlags
 	JSON bool `help:"Print JSON."`
 }
@@ -48,7 +49,7 @@ func (c *genesisCommand) Run(out io.Writer) error {
 	}
 	terms := chain.Genesis{
 		Name: c.Name, Currency: c.Currency, Reserve: chain.Amount(c.Reserve), FreeAccountsPerDay: c.FreeAccountsPerDay,
-		Validators: c.Validators, Operators: c.Operators,
+		Validators: c.Validators, Operators: c.Operators, RecordLimit: chain.RecordLimit(c.RecordLimit),
 	}
 	// A genesis of the first version names none, which keeps the chain id that its inputs have always had.
 	if c.Protocol != chain.FirstProtocol {

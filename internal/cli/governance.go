@@ -31,6 +31,9 @@ func (g *governanceCommand) Run(ctx context.Context, out io.Writer) error {
 	state, network, text := answer.Governance, c.Network(), new(strings.Builder)
 	fmt.Fprintf(text, "as of final block %d\nsupply     %v %s, of which %v from the genesis\nreserve    %v, beyond %d new accounts a day, which is %d so far\n",
 		answer.AsOf.Block, state.Supply, network.Currency, network.Supply, state.Reserve, state.FreeAccountsPerDay, state.FreeAccounts(network.Age()+answer.AsOf.Seq))
+	if state.RecordLimit != 0 {
+		fmt.Fprintf(text, "records    at most %v\n", state.RecordLimit)
+	}
 	if state.Unit != 0 {
 		fmt.Fprintf(text, "unit       %v\n", state.Unit)
 	}

@@ -23,7 +23,7 @@ import (
 type payoutCommand struct {
 	File    string        `arg:"" help:"A CSV file with the columns address, amount and reference."`
 	Key     string        `required:"" env:"KESTREL_KEY_FILE" placeholder:"FILE" help:"The payer's key file."`
-	ID      string        `required:"" placeholder:"NAME" help:"Your name for this payout, such as salaries-2027-01. Under one name, each row is paid at most once."`
+	ID      string        `required:"" placeholder:"NAME" help:"Your name for this payout, with its date or month, such as salaries-2027-01. Under one name, each row is paid at most once."`
 	DryRun  bool          `help:"Check the file, the balance and the key, and say what would be paid. Send nothing."`
 	Results string        `placeholder:"FILE" help:"Where to write each row's result, as CSV (default: FILE.results.csv beside FILE.csv, and nowhere in a dry run)."`
 	Rate    uint16        `default:"1400" placeholder:"ROWS" help:"The most rows to send in a second (default: ${default})."`
@@ -34,11 +34,11 @@ type payoutCommand struct {
 }
 
 func (*payoutCommand) Help() string {
-	return `The chain remembers which rows were paid. So after any failure, run the same command again: from any machine, with the rows in any order, for 35 days. After that the id is refused for good. Equal rows are separate payments. You may add rows and correct unpaid ones, but if a paid row is changed or missing, nothing is sent.
+	return `The chain remembers which rows were paid. So after any failure, run the same command again: from any machine, with the rows in any order, until 35 days after the date in the id. After that the id is refused for good. Equal rows are separate payments. You may add rows and correct unpaid ones, but if a paid row is changed or missing, nothing is sent.
 
 The file may be as a spreadsheet saves it, with commas, semicolons or tabs, decimal points or commas, and other columns.
 
-Exit codes: 0 every row is paid; 3 some were declined; 5 it stopped early; 1, 2 and 9 (the key may not pay it all), this run sent nothing.`
+Exit codes: 0 every row is paid; 3 some were declined; 5 it stopped early; 1, 2 and 9 (the key may not pay it all), this run paid nothing.`
 }
 
 var errPayoutStalled = errors.New("nothing has happened for as long as --timeout allows")
@@ -147,10 +147,12 @@ func (p *payoutCommand) explainRefusal(err error, rows []table.Row) error {
 	switch {
 	case errors.Is(err, client.ErrPayoutChanged):
 		advice = " Put the paid rows back as they were, or give a new --id to a file of new payments only."
+	case errors.Is(err, client.ErrPayoutDate):
+		advice = " Put the date into --id, and keep that id for every run of this payout."
 	case errors.Is(err, client.ErrPayoutClosed):
 		advice = " 'kestrel statement' lists what was paid. Give a new --id to a file of the rows that are still owed."
 	}
-	err = fmt.Errorf("%w\nNothing was sent.%s", err, advice)
+	err = fmt.Errorf("%w\nThis run has paid nothing.%s", err, advice)
 	return cmp.Or(explainDenial(err), err)
 }
 

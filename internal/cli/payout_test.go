@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"kestrel/chain"
 	"kestrel/client"
@@ -32,10 +33,12 @@ func TestAPayoutFromASpreadsheet(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		payout := "payout " + file + " --key KEY --id january"
+		month := time.Now().UTC().Format("-2006-01")
+		payout := "payout " + file + " --key KEY --id wages" + month
 		save("address,amount,reference\nANN,1.50,=1+1\nANN,99,bonus\n")
 		w.expect(payout, exitFailure, `^$`)
 		save("\ufeffWages;;\r\nReference;Amount;Address\r\n=1+1;1,5;ANN\r\n=1+1;1,5;ANN\r\n")
+		w.expectAdvice(strings.TrimSuffix(payout, month), "Put the date into --id")
 		w.expect(payout+" --dry-run", 0, `unpaid +2 rows +3.00.*separate payments: 1.*nothing was sent`)
 		w.expect(payout+" --results "+file, exitUsage, `^$`)
 		w.expect(payout, 0, ` paid +2 rows +3.00`)
@@ -74,5 +77,14 @@ func TestTipsAndOpenAmounts(t *testing.T) {
 		w.expect(jar+"--amount 2", 0, `^Paying 2.00 `)
 		w.expect(jar+"--amount 2", 0, `^Paying 2.00 `)
 		w.expect("balance ME", 0, `85.00`)
+	})
+}
+
+func TestTheLimitOnRecordsIsDraftedInWholeMiB(t *testing.T) {
+	inLatestProtocol(t, func(_ *testing.T, w *wallet) {
+		w.expect("act draft records 12GiB --out KEY.act", 0, `up to 12288 MiB`)
+		for _, size := range []string{"12GB", "17GiB", "12"} {
+			w.expectAdvice("act draft records "+size+" --out KEY.other", "from 1MiB to 16GiB")
+		}
 	})
 }

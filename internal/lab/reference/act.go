@@ -29,7 +29,8 @@ func (l *Ledger) decideAct(p *chain.Payment, at Context, e *Effect) {
 		l.decideCase(p, c, at, e)
 		return
 	}
-	tooNew := act.Kind() == "compliance" && !at.Protocol.Rules().Freezes || act.Kind() == "unit" && !at.Protocol.Rules().Units
+	tooNew := act.Kind() == "compliance" && !at.Protocol.Rules().Freezes || act.Kind() == "unit" && !at.Protocol.Rules().Units ||
+		act.Kind() == "records" && !at.Protocol.Rules().SettableRecordLimit
 	if !inTime || tooNew || act.Version != versionOf(g, act.Change.Subject()) || !authorized(g, act) {
 		return
 	}
@@ -138,6 +139,8 @@ func change(g *chain.Governance, act *chain.Act) (obstacle chain.Reason, known b
 		g.Compliance = c.Keys
 	case *chain.SetUnit:
 		g.Unit = c.Unit
+	case *chain.SetRecordLimit:
+		g.RecordLimit = c.Limit
 	case *chain.SetReserve:
 		g.Reserve, g.FreeAccountsPerDay = c.Reserve, c.FreeAccountsPerDay
 	default:

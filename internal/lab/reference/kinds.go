@@ -83,7 +83,7 @@ func (l *Ledger) read(p *chain.Payment, version chain.Protocol, e *Effect) bool 
 	case "refund":
 		return p.Amount > 0 && p.Payee != nobody && mayBeRefunded(p) && version.Rules().CapsRefunds
 	case "payout":
-		return p.Amount > 0 && p.Payee != nobody && version.Rules().Payouts
+		return p.Amount > 0 && p.Payee != nobody && version.Rules().Payouts && (len(p.Details.Data()) == 32 || version.Rules().DatedPayouts)
 	case "locker": // Only tests have it: see package kindtest.
 		return p.Amount > 0 && p.Payee != nobody
 	default:

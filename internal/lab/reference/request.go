@@ -124,8 +124,16 @@ func (l *Ledger) payRow(p *chain.Payment, at Context, e *Effect) bool {
 		Total  chain.Amount
 		List   [8]byte
 	}{Closes: at.Slot.Second() + 35*secondsPerDay}
-	if record, begun := l.Record(key, at.Slot); begun {
+	record, begun := l.Record(key, at.Slot)
+	if begun {
 		_, _ = binary.Decode(record.Value, binary.BigEndian, &state)
+	} else if at.Protocol.Rules().DatedPayouts {
+		day, today := int64(binary.BigEndian.Uint16(append(slices.Clone(details[32:]), 0, 0))), int64(at.Slot.Second()/secondsPerDay)
+		if day == 0 || today < day-31 || today >= day+35 {
+			return e.unless(chain.PayoutDate)
+		}
+		state.Closes = chain.Expiry(day+35) * secondsPerDay
+		record.Deadline = state.Closes
 	}
 	if passed(state.Closes, at.Slot) {
 		return false
@@ -136,7 +144,7 @@ func (l *Ledger) payRow(p *chain.Payment, at Context, e *Effect) bool {
 	if list != state.List && found < state.Rows {
 		return e.unless(chain.PayoutChanged)
 	}
-	e.Put(chain.Record{Key: rowKey, Owner: p.Payer, Deadline: state.Closes, Value: concat(list, found, p.Expiry, p.Salt)})
-	e.Put(chain.Record{Key: key, Owner: p.Payer, Value: concat(state.Closes, state.Rows+1, state.Total+p.Amount, list)})
+	e.Put(chain.Record{Key: rowKey, Owner: p.Payer, Deadline: state.Closes, Value: concat(list, found, p.Expiry, p.Salt, details[32:])})
+	e.Put(chain.Record{Key: key, Owner: p.Payer, Deadline: record.Deadline, Value: concat(state.Closes, state.Rows+1, state.Total+p.Amount, list)})
 	return true
 }

@@ -1,6 +1,7 @@
 package reference
 
 import (
+	"cmp"
 	"math/bits"
 
 	"kestrel/chain"
@@ -137,7 +138,7 @@ func (l *Ledger) charges(e *lasting) map[Account]charge {
 func (l *Ledger) reservesFor(stored uint64) uint32 {
 	const kib, mib = 1 << 10, 1 << 20
 	free := uint64(16 * mib)
-	for total := l.stored + l.Crowding; total >= 128*mib; total -= 128 * mib {
+	for total := l.stored + l.Crowding; free > 0 && total >= l.recordLimit()/64; total -= l.recordLimit() / 64 {
 		free /= 2
 	}
 	if stored <= free || l.Governance.Reserve == 0 {
@@ -165,7 +166,7 @@ func (l *Ledger) checkStorage(p *chain.Payment, at Context, e *Effect) {
 		overreaches := bound && c.reserves > 2 && c.reserves > l.standings[a].Reserves
 		if balance, exists := l.afterAll(e, a); !exists {
 			obstacle = chain.InsufficientFunds
-		} else if c.grows && obstacle == 0 && (!l.keeps(balance, c.reserves) || l.stored >= 8<<30 || overreaches) {
+		} else if c.grows && obstacle == 0 && (!l.keeps(balance, c.reserves) || l.stored >= l.recordLimit() || overreaches) {
 			obstacle = chain.StorageReserve
 		}
 	}
@@ -176,6 +177,8 @@ func (l *Ledger) checkStorage(p *chain.Payment, at Context, e *Effect) {
 	}
 	e.conclude(obstacle)
 }
+
+func (l *Ledger) recordLimit() uint64 { return cmp.Or(uint64(l.Governance.RecordLimit), 8<<30) }
 
 // afterAll describes an account as a paid payment leaves it.
 func (l *Ledger) afterAll(e *Effect, a Account) (balance chain.Amount, exists bool) {

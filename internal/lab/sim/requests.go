@@ -28,6 +28,9 @@ func (ws *wallets) contested(p chain.Purchase) chain.Purchase {
 	contested, err := request.Attempt(attempt)
 	if w.chance(0.3) {
 		row := chain.PayoutRow{Payer: p.Payer, Payee: w.addresses[0], Amount: 1, Reference: fmt.Sprint(period)}
+		if w.committee().protocol.Rules().DatedPayouts && p.Amount%8 != 7 { // Without one, a row can only go on with a payout.
+			row.Day = chain.PayoutDay(period/86_400 + 1)
+		}
 		plan := chain.PayoutPlan{List: chain.PayoutList{byte(p.Amount % 2)}, Found: uint32(p.Amount / 2 % 4)}
 		contested, err = row.Purchase(plan, p.Expiry, p.Salt)
 	}

@@ -92,7 +92,7 @@ func (s *Source) Draft(terms Terms, inheritance io.Writer) (*chain.Network, erro
 	}
 	root, _ := manifest.Root(s.Base().Hash)
 	next := parent.Genesis
-	next.Unit, next.BeginBy = governance.Unit, 0
+	next.Unit, next.RecordLimit, next.BeginBy = governance.Unit, governance.RecordLimit, 0
 	if next.ServesFrom = 0; parent.OldestClient < parent.Protocol {
 		next.ServesFrom = parent.OldestClient
 	}

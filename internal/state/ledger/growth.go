@@ -51,7 +51,7 @@ func (x *execution) owner(s stored) *stagedAccount {
 func (x *execution) setReserves(a *stagedAccount) (allowed bool) {
 	s, needed := &a.standing, uint32(0)
 	if x.layer.governance.Reserve > 0 {
-		needed = chain.ReservesFor(s.Stored, x.layer.stored+x.ledger.opening.crowding)
+		needed = chain.ReservesFor(s.Stored, x.layer.stored+x.ledger.opening.crowding, x.layer.governance.RecordLimit)
 	}
 	grows := s.Stored > a.stood.Stored
 	if grows || needed < s.Reserves {
@@ -63,7 +63,7 @@ func (x *execution) setReserves(a *stagedAccount) (allowed bool) {
 	if s.Reserves > max(a.stood.Reserves, chain.MaxReservesByLimitedKey) && !x.mayTieUp(a) {
 		return false
 	}
-	return !grows || x.layer.stored < chain.MaxStored && !x.belowStorageReserve(a)
+	return !grows || x.layer.stored < x.layer.governance.RecordLimit.Bytes() && !x.belowStorageReserve(a)
 }
 
 // mayTieUp reports whether the payment's key may raise an account's reserves without a bound.

@@ -100,7 +100,7 @@ func TestAKeyWithABudgetCannotTieUpItsAccountWithRecords(t *testing.T) {
 	terms, _ := chain.Purchase{Payer: account, Payee: account, Expiry: 1010}.WithKeyChange(change)
 	receipts := []chain.Receipt{{ID: terms.ID(chain.Hash{}), Purchase: terms}}
 	for i := range byte(50) {
-		terms, _ = (&chain.PayoutRow{Payout: chain.PayoutID{i}, Payer: account, Payee: address(2), Amount: 1}).Purchase(chain.PayoutPlan{}, 1010, chain.Salt{1})
+		terms, _ = (&chain.PayoutRow{Payout: chain.PayoutID{i}, Day: 1, Payer: account, Payee: address(2), Amount: 1}).Purchase(chain.PayoutPlan{}, 1010, chain.Salt{1})
 		receipts = append(receipts, chain.Receipt{ID: terms.ID(chain.Hash{}), Purchase: terms, Signer: change.Key})
 	}
 	layer := l.Execute(l.Base(), &chain.Committee{Protocol: chain.LatestProtocol}, now, receipts, nil)

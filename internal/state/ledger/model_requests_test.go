@@ -64,6 +64,7 @@ func drawPayoutRow(t *rapid.T, p *chain.Payment) {
 	id := chain.PayoutID{rapid.Uint8Max(1).Draw(t, "payout")}
 	list := chain.PayoutList{rapid.Uint8Max(1).Draw(t, "list")}
 	plan := binary.BigEndian.AppendUint32(list[:], rapid.Uint32Max(2).Draw(t, "found"))
+	plan = append(plan, rapid.SampledFrom([][]byte{nil, {0, 1}, {0, 31}, {0, 32}, {255, 255}}).Draw(t, "day")...)
 	p.Amount, p.Details = p.Amount/4, rawDetails(t, "payout", []byte{16}, binary.BigEndian.AppendUint32(id[:], rapid.Uint32Max(1).Draw(t, "rank")), plan)
 }
 

@@ -136,6 +136,9 @@ func (m *model) draw(t *rapid.T) chain.Payment {
 	case "unit":
 		return act(operator, &chain.SetUnit{Unit: rapid.SampledFrom([]chain.Amount{1, 1, 10}).Draw(t, "unit")})
 	case "reserve":
+		if seldom(t, "the limit on records") {
+			return act(operator, &chain.SetRecordLimit{Limit: rapid.SampledFrom([]chain.RecordLimit{1 << 20, 6 << 30, 16 << 30}).Draw(t, "limit")})
+		}
 		return act(operator, &chain.SetReserve{Reserve: p.Amount / 4, FreeAccountsPerDay: uint32(p.Amount % 5)})
 	}
 	p.ID = p.Purchase.ID(p.Chain)

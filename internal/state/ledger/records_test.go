@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 	"reflect"
+	"slices"
 	"sync"
 	"testing"
 
@@ -224,4 +225,30 @@ func FuzzSegment(f *testing.F) {
 			t.Fatalf("the check gave %v", err)
 		}
 	})
+}
+
+func TestTheOperatorsSetTheLimitOnRecords(t *testing.T) {
+	const limit, lockers = 1 << 20, 4000 // Each takes over 300 bytes.
+	fill := func(l *ledger.Ledger, first uint64) (paid int) {
+		receipts := make([]chain.Receipt, lockers)
+		for i := range receipts {
+			receipts[i] = new(lockerPayment(kindtest.Lock, address(1), address(1), first+uint64(i), 0, 255, now)).Unexecuted()
+		}
+		l.Finalize(l.Execute(l.Base(), nil, now, receipts, nil))
+		return slices.IndexFunc(append(receipts, chain.Receipt{}), func(r chain.Receipt) bool { return r.Outcome != chain.Paid })
+	}
+	terms := chain.Genesis{BeginsIn: 5, RecordLimit: limit, Operators: []chain.PublicKey{operator.Public()}}
+	l := ledger.New(richOpening(1), terms.OpeningGovernance())
+	if paid, stored := fill(l, 0), l.Standing(l.Base(), address(1)).Stored; paid == lockers || stored < limit || stored > limit+2048 {
+		t.Fatalf("%d records take %d bytes", paid, stored)
+	}
+	for version, want := range []int{4: 0, 5: lockers}[4:] {
+		act := &chain.Act{Deadline: chain.Never - 1, Change: &chain.SetRecordLimit{Limit: 64 * limit}}
+		act.Approve(operator)
+		receipts := []chain.Receipt{act.Payment(0, now.Second()+1).Unexecuted()}
+		l.Finalize(l.Execute(l.Base(), &chain.Committee{Protocol: chain.Protocol(4 + version)}, now, receipts, nil))
+		if paid := fill(l, uint64(1+version)*lockers); paid != want {
+			t.Errorf("after the act in version %d, %d more records fit", 4+version, paid)
+		}
+	}
 }

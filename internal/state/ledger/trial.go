@@ -97,5 +97,6 @@ type terms struct {
 }
 
 func (x *execution) terms() terms {
-	return terms{x.layer.governance, chain.FreeBytes(x.layer.stored + x.ledger.opening.crowding), x.layer.stored >= chain.MaxStored}
+	g, stored := x.layer.governance, x.layer.stored
+	return terms{g, chain.FreeBytes(stored+x.ledger.opening.crowding, g.RecordLimit), stored >= g.RecordLimit.Bytes()}
 }

@@ -29,6 +29,7 @@ export type Reason =
   | "capture_mismatch"
   | "already_paid"
   | "overtaken"
+  | "payout_date"
   | "withdrawn"
   | "request_cancelled"
   | "refund_overtaken"
@@ -68,6 +69,8 @@ export interface Genesis {
   unit?: Amount;
   /** The Unix time from which validators refuse a first start, if there is one. `accounts_hash` covers it too. */
   begin_by?: number;
+  /** The first limit on records, in bytes, unless it is the default. `accounts_hash` covers it too. */
+  record_limit?: number;
   /** The code of the money, such as "EUR". */
   currency: string;
   /** The first values of those in `Governance`. */
@@ -109,6 +112,8 @@ export interface Governance {
   compliance?: Hex[];
   /** The currency's smallest unit, if it has one. Amounts that are no multiple of it are declined. */
   unit?: Amount;
+  /** The bytes of records at which no account can add any, unless that is the default of 8 GiB. */
+  record_limit?: number;
   /** The sum of all balances: that of the genesis, plus what was issued, minus what was redeemed. */
   supply: Amount;
   /** The least balance of an account that was opened beyond the free ones, until their number has grown to include it. */

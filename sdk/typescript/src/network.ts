@@ -66,6 +66,7 @@ export class Network {
       ...(genesis.unit ? [millionths(genesis.unit)] : []),
     ];
     if (genesis.begin_by) covered.push(u32(genesis.begin_by));
+    if (genesis.record_limit) covered.push(u8(1), u64(genesis.record_limit));
     if (
       ("protocol" in genesis || oldest_client || covered.length > 2) &&
       toHex(hash(Tag.genesis, ...covered)) !== accounts_hash

@@ -14,7 +14,7 @@ import { type Signer, accountOf, keyAddress } from "./signer.js";
 
 const [STANDING_TABLE, FROZEN] = [0, 16];
 /** In bytes: the records of a row and of a payout, the most that an account can store for free, and what one reserve covers. */
-const [ROW_SIZE, STATE_SIZE, MOST_FREE, PER_RESERVE] = [72, 88, 16 << 20, 2048];
+const [ROW_SIZE, STATE_SIZE, MOST_FREE, PER_RESERVE] = [74, 88, 16 << 20, 2048];
 const MAX_RESERVES_BY_LIMITED_KEY = 2;
 
 export interface MeansCalls extends ClientCalls {

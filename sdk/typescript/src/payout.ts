@@ -12,6 +12,7 @@ import { checkNewName, otherForms } from "./name.js";
 import { OPTIONS, type Options, checkMembers } from "./options.js";
 import { isPruned } from "./parent.js";
 import { Fields, positive, sumOf } from "./parts.js";
+import { DATED_SINCE, cleanPayoutName, payoutDayOf, refusalOfDay } from "./payout-date.js";
 import { type MeansCalls, checkWholeUnits, lackOfAuthority, lackOfFunds, meansOf } from "./payout-means.js";
 import {
   PURCHASE_LIFETIME_MS,
@@ -29,7 +30,10 @@ import { verdictOn } from "./verdict.js";
 import { abortable, sleep, withTimeout } from "./wait.js";
 
 export interface Payout {
-  /** The payer's name for it, such as "salaries-2027-01". Under one name, each row is paid at most once, ever. */
+  /**
+   * The payer's name for it, such as "salaries-2027-01". Under one name, each row is paid at most once, ever.
+   * It must hold a date or a month, and the payout closes 35 days after that. Padding and the form of accents do not count.
+   */
   id: string;
   rows: readonly PayoutRow[];
 }
@@ -59,15 +63,15 @@ export interface RowResult {
 }
 
 /**
- * A payout was refused, and nothing was sent: its id was first used over 35 days ago (`closed`), a paid row is missing
- * or differs (`changed`), the account is frozen or cannot afford it (`funds`), or the key may not sign it all (`denied`).
+ * A payout was refused, and nothing was paid: its id has no date or one too far ahead (`date`), or one over 35 days ago
+ * (`closed`), a paid row is missing or differs (`changed`), the account is frozen or cannot afford it (`funds`), or the key may not sign it all (`denied`).
  * Or some rows are not known to be paid (`incomplete`).
  */
 export class PayoutError extends KestrelError {
   override name = "PayoutError";
 
   constructor(
-    readonly reason: "closed" | "changed" | "funds" | "denied" | "incomplete",
+    readonly reason: "date" | "closed" | "changed" | "funds" | "denied" | "incomplete",
     message: string,
     /** One for each row, if the payout is incomplete. */
     readonly results?: RowResult[],
@@ -195,12 +199,13 @@ type RowReader = (keys: Hex[]) => Promise<Found>;
 
 /** One call of `payOut`. */
 export class PayoutRun {
-  readonly rows: readonly Row[];
+  rows!: readonly Row[];
   /** That of the record that sums up the paid rows. */
-  readonly stateKey: Hex;
+  stateKey!: Hex;
   readonly #account: Address;
-  readonly #name: string;
-  readonly #id: Uint8Array;
+  #name!: string;
+  #id!: Uint8Array;
+  readonly #day: number;
   readonly #rate: number;
   #list: Uint8Array = new Uint8Array();
   /** Rows were sent to find out whether they are paid. */
@@ -215,13 +220,18 @@ export class PayoutRun {
   ) {
     const { id, rows } = checkMembers(payout, { id: 1, rows: 1 });
     this.#rate = checkMembers(options, { ...OPTIONS, dryRun: 1, rate: 1, onResult: 1 }).rate ?? 1400;
-    if (typeof id !== "string" || id === "") throw new MalformedError("a payout needs an id");
+    if (typeof id !== "string" || cleanPayoutName(id) === "") throw new MalformedError("a payout needs an id");
     if (!Array.isArray(rows) || rows.length === 0) throw new MalformedError("the payout has no rows");
     if (!(this.#rate > 0)) throw new MalformedError("a payout's rate must be above zero");
     if (![undefined, true, false].includes(options.dryRun)) throw new MalformedError("dryRun must be true or false");
-    this.#name = id;
-    this.#id = payoutNamed(id);
     this.#account = accountOf(key);
+    this.#day = payoutDayOf(id);
+    this.#nameRows(id, rows);
+  }
+
+  #nameRows(name: string, rows: readonly PayoutRow[]): void {
+    this.#name = name;
+    this.#id = payoutNamed(name);
     this.stateKey = recordKey(PAYOUT_TABLE, bytes20(this.#account), this.#id);
     this.rows = readRows(rows, this.#account, this.#id);
   }
@@ -230,7 +240,7 @@ export class PayoutRun {
     const results = () => this.rows.map((row) => row.result);
     const incomplete = (cause: unknown) =>
       new PayoutError("incomplete", `the payout is incomplete: ${cause}`, results(), { cause });
-    const state = await this.#plan();
+    const state = await this.#plan().catch((cause) => Promise.reject(this.#askedLedger ? incomplete(cause) : cause));
     if (this.options.dryRun) return this.#proveEach(this.#confirmByRecords).then(results);
     const list = (this.#list = await abortable(listOf(this.key, this.rows), this.options.signal));
     // The count of paid rows lets this list take over from another. One that is too high could get a changed row paid again.
@@ -275,7 +285,9 @@ export class PayoutRun {
     if (protocol < PAYOUTS_SINCE)
       throw new KestrelError(`the chain runs version ${protocol} of the protocol, which has no payouts`);
     const means = await meansOf(client, this.key, BigInt(balance), { signal });
+    await this.#cleanId();
     const state = await this.#recallEarlierRuns();
+    if (!state) await this.#checkDate();
     const unpaid = this.#unpaid();
     if (unpaid.length === 0) return state;
     checkWholeUnits(means, unpaid);
@@ -283,6 +295,38 @@ export class PayoutRun {
     if (denied) throw new PayoutError("denied", denied);
     if (short) throw new PayoutError("funds", short);
     return state;
+  }
+
+  /** Cleans the id, unless a payout began under it as it is. Version 0.2.0 took any. */
+  async #cleanId(): Promise<void> {
+    const clean = cleanPayoutName(this.#name);
+    if (clean === this.#name || (await this.payer.agreedThat(this.stateKey, (found) => !!stateIn(found)))) return;
+    const given = this.rows.map(({ payee, amount, reference }) => ({ payee, amount, reference }));
+    this.#nameRows(clean, given);
+  }
+
+  #isDated = () => this.client.network.committee.protocol >= DATED_SINCE;
+
+  /**
+   * Refuses a payout that cannot begin. A node could hide that it has begun, and the payer would then pay it again
+   * under another id. So a real run sends its first row alone, and believes only the ledger's decline.
+   */
+  async #checkDate(): Promise<void> {
+    const [first, signal] = [this.rows[0]!, this.options.signal];
+    const refusal = this.#isDated() && refusalOfDay(this.#day, await this.client.time({ signal }));
+    if (!refusal) return;
+    if (!this.options.dryRun) {
+      const plan = join(await abortable(listOf(this.key, this.rows), signal), u32(0));
+      this.#askedLedger = true;
+      const pay = (row: Row) => this.#payRow(row, plan, true);
+      const failure = await this.#sendAll([first], pay).catch((failure) => failure);
+      if (first.result.reason !== "payout_date") {
+        this.#doubtUnproven();
+        throw failure ?? new ProofError("a node has hidden that the payout has begun, or its date has just come");
+      }
+      this.#askedLedger = false;
+    }
+    throw new PayoutError(refusal.reason, refusal.message);
   }
 
   /**
@@ -344,14 +388,16 @@ export class PayoutRun {
     const { records } = await read([...byKey.keys()]);
     for (const { key, value } of records) {
       const [row, fields] = [byKey.get(key), new Fields(fromHex(value))];
+      const day = fromHex(value).subarray(24);
       if (!row) throw new ProofError("the node gave a record that was not asked for");
-      const paid = this.#purchase(row, fromHex(fields.hex(12)), fields.number(4), fields.hex(8));
+      const paid = this.#purchase(row, join(fromHex(fields.hex(12)), day), fields.number(4), fields.hex(8));
       const { chainId, genesis } = this.client.network;
       ids.set(row, purchaseId({ ...paid, chain_id: chainOfRow(paid.expiry, chainId, genesis) }));
     }
     return ids;
   }
 
+  /** The plan ends with the day, if there is one. */
   #purchase({ payee, amount, reference, rank }: Row, plan: Uint8Array, expiry: number, salt: Hex): Purchase {
     const terms = { payer: this.#account, payee, amount, reference, expiry, salt };
     const details = detailsOf(payoutKind, join(this.#id, u32(rank), plan));
@@ -402,20 +448,23 @@ export class PayoutRun {
 
   async #attempt(row: Row, plan: Uint8Array): Promise<Purchase> {
     const now = await this.client.time({ signal: this.options.signal });
-    return this.#purchase(row, plan, Math.ceil((now + PURCHASE_LIFETIME_MS) / 1000), randomSalt());
+    const day = this.#day > 0 && this.#isDated() ? u32(this.#day).subarray(2) : new Uint8Array();
+    return this.#purchase(row, join(plan, day), Math.ceil((now + PURCHASE_LIFETIME_MS) / 1000), randomSalt());
   }
 
-  async #payRow(row: Row, plan: Uint8Array): Promise<void> {
+  async #payRow(row: Row, plan: Uint8Array, proves = false): Promise<void> {
+    const dated = this.#isDated();
     const purchase = await this.#attempt(row, plan);
     const id = purchaseId(purchase);
     try {
-      await this.payer.pay(purchase);
+      await (proves ? this.payer.payProven(purchase) : this.payer.pay(purchase));
     } catch (failure) {
       if (failure instanceof DeclinedError) {
         const { reason } = failure;
         if (reason === "already_paid") return this.#recallPaid(row, id, failure.receipt.seq);
+        if (reason === "payout_date" && !dated && this.#isDated()) return this.#payRow(row, plan); // The chain has just switched.
         this.#note(row, { state: "declined", id, reason });
-        if (reason === "payout_changed") throw failure;
+        if (reason === "payout_changed" || reason === "payout_date") throw failure;
         return;
       }
       const { answer, why } = verdictOn(failure);
@@ -423,7 +472,7 @@ export class PayoutRun {
       else if (answer === "undecided") row.result = { state: "unpaid", id }; // It stays open, since a rival may have paid it.
       throw failure;
     }
-    row.proven = this.payer.proves;
+    row.proven = proves || this.payer.proves;
     this.#note(row, { state: "paid", id });
   }
 

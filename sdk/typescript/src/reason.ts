@@ -16,6 +16,7 @@ export const REASONS: Readonly<Record<Reason, string>> = {
   already_paid: "it has been paid already",
   request_too_old:
     "the network has just been upgraded, and cannot tell whether this request was paid before: ask the shop, and get a new request in a minute",
+  payout_date: "the payout's id has no date, or one that is over 31 days ahead or 35 days ago",
   overtaken: "another attempt at the same payment was declined first, which rules this one out",
   withdrawn: "the payer has called the payment off",
   request_cancelled: "the shop has cancelled the request",
@@ -45,6 +46,7 @@ export const REASON_NUMBERS: Readonly<Record<Reason, number>> = {
   payer_frozen: 10,
   payee_frozen: 11,
   storage_reserve: 15,
+  payout_date: 24,
   overtaken: 16,
   withdrawn: 17,
   request_cancelled: 18,

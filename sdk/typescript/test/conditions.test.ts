@@ -7,7 +7,7 @@ import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import * as sdk from "../src/index.js";
 import { LEVELS, rank } from "../src/level.js";
-import { Devnet } from "./devnet.js";
+import { Devnet, dated } from "./devnet.js";
 
 type Condition = "healthy" | "private" | "sealing paused" | "validators changed" | "history pruned" | "ended";
 /** A call "of the past" has an answer that was sealed before anything befell the chain. */
@@ -43,7 +43,7 @@ async function deal(first: sdk.Client, index: sdk.Index, customer: sdk.Key, shop
     first.capture(shop, index, { hold: captured, all: true }),
     first.capture(shop, index, step("old")),
     first.refund(shop, index, { payment, amount: 1n, reference: "old" }),
-    first.payOut(shop, { id: "old", rows: wages }),
+    first.payOut(shop, { id: dated("old"), rows: wages }),
   ]);
   await first.submit(issue, { level: "sealed" });
 
@@ -59,7 +59,7 @@ async function deal(first: sdk.Client, index: sdk.Index, customer: sdk.Key, shop
     const named = (name: string, traits: Trait[]): Call[] => [
       [`capture ${name}`, "ok", traits, () => c.capture(shop, index, step(name), at)],
       [`refund ${name}`, "ok", traits, () => c.refund(shop, index, { payment, amount: 1n, reference: name }, at)],
-      [`payOut ${name}`, "ok", ["takes no level"], () => c.payOut(shop, { id: name, rows: wages }, { signal })],
+      [`payOut ${name}`, "ok", ["takes no level"], () => c.payOut(shop, { id: dated(name), rows: wages }, { signal })],
     ];
     const track = async (last?: sdk.Progress) => {
       for await (last of c.track(customer, c.prepare(order), at));

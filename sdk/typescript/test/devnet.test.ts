@@ -5,7 +5,7 @@ import { type TestContext, after, before, test } from "node:test";
 import * as sdk from "../src/index.js";
 import { lackOfFunds } from "../src/payout-means.js";
 import { settlesWithin } from "../src/wait.js";
-import { Devnet } from "./devnet.js";
+import { Devnet, dated } from "./devnet.js";
 
 const devnet = new Devnet();
 const patient = { timeout: 180_000 };
@@ -194,7 +194,7 @@ test("a payout pays each row once, also when it is cut off and then run twice at
     new AbortController(),
   ];
   const payout = {
-    id: "January",
+    id: dated("January"),
     rows: Array.from({ length: 200 }, (_, i) => ({ payee, amount: 1n, reference: `${i % 150}` })),
   };
   const cutOff = { rate: 100, signal: crash.signal, onResult: () => crash.abort() };
@@ -206,16 +206,16 @@ test("a payout pays each row once, also when it is cut off and then run twice at
   await assert.rejects(client.payOut(devnet.key(0), { ...payout, rows: payout.rows.slice(1) }), { reason: "changed" });
   assert.equal((await client.provenBalance(payee)).balance, "200");
   for (const amounts of [[9n], [9n, 5n, 7n], [7n, 9n, 5n]])
-    await client.payOut(devnet.key(0), { id: "extras", rows: amounts.map((amount) => ({ payee, amount })) });
+    await client.payOut(devnet.key(0), { id: dated("extras"), rows: amounts.map((amount) => ({ payee, amount })) });
   assert.equal((await client.provenBalance(payee)).balance, "221");
   const rows = [...payout.rows.slice(0, 4), { payee, amount: 10n }, { payee, amount: 5n }];
   await Promise.allSettled([
-    client.payOut(devnet.key(0), { id: "bonus", rows }, { rate: 4 }),
-    other.payOut(devnet.key(0), { id: "bonus", rows: rows.slice(0, -1) }),
+    client.payOut(devnet.key(0), { id: dated("bonus"), rows }, { rate: 4 }),
+    other.payOut(devnet.key(0), { id: dated("bonus"), rows: rows.slice(0, -1) }),
   ]);
-  await client.payOut(devnet.key(0), { id: "bonus", rows });
+  await client.payOut(devnet.key(0), { id: dated("bonus"), rows });
   assert.equal((await client.provenBalance(payee)).balance, "240");
-  const spelt = (reference: string) => ({ id: "spelt", rows: [{ payee, amount: 10n, reference }] });
+  const spelt = (reference: string) => ({ id: dated("spelt"), rows: [{ payee, amount: 10n, reference }] });
   await Promise.allSettled([client.payOut(devnet.key(0), spelt("007")), other.payOut(devnet.key(0), spelt("7"))]);
   assert.equal((await client.provenBalance(payee)).balance, "250");
 });
@@ -228,8 +228,8 @@ test("two runs of a payout at once both succeed, though their keys give them dif
   const rows = Array.from({ length: 20 }, (_, i) => ({ payee, amount: 1n, reference: `${i}` }));
   const options = { rate: 20, onResult: (row: number) => told.push(row) };
   await Promise.all([
-    client.payOut(owner, { id: "May", rows }, options),
-    client.payOut(sdk.onBehalfOf(owner.address, clerk), { id: "May", rows: [...rows].reverse() }, options),
+    client.payOut(owner, { id: dated("May"), rows }, options),
+    client.payOut(sdk.onBehalfOf(owner.address, clerk), { id: dated("May"), rows: [...rows].reverse() }, options),
   ]);
   assert.deepEqual([(await client.provenBalance(payee)).balance, told.length], ["20", 40]);
 });
@@ -242,7 +242,7 @@ test("a payout that its key or its account could not finish sends nothing", pati
     sdk.Key.generate().address,
   ];
   await client.pay(devnet.key(0), client.prepare(order(owner.address, 10n)), { level: "locked" });
-  const payout = { id: "wages", rows: [1n, 2n, 3n].map((amount) => ({ payee, amount })) };
+  const payout = { id: dated("wages"), rows: [1n, 2n, 3n].map((amount) => ({ payee, amount })) };
   const payOut = () => client.payOut(sdk.onBehalfOf(owner.address, clerk), payout);
   const authorize = (limits: object) =>
     client.keys.authorize(owner, clerk.address, { rights: ["payout"], ...limits }, { level: "locked" });
@@ -256,7 +256,7 @@ test("a payout that its key or its account could not finish sends nothing", pati
 
   const rows = Array(236_100).fill({ index: 0, payee, amount: "1" });
   const means = {
-    balance: 237_190n,
+    balance: 239_490n,
     reserve: 10n,
     unit: 1n,
     stored: 0,
@@ -266,7 +266,7 @@ test("a payout that its key or its account could not finish sends nothing", pati
     key: undefined,
   };
   assert.equal(lackOfFunds(means, rows), undefined);
-  assert.match(lackOfFunds({ ...means, balance: 237_189n }, rows)!, /must keep 0.00109/);
+  assert.match(lackOfFunds({ ...means, balance: 239_489n }, rows)!, /must keep 0.00339/);
   assert.match(lackOfFunds({ ...means, frozen: true }, rows)!, /frozen/);
 });
 

@@ -39,6 +39,11 @@ export class Program {
   }
 }
 
+const month = new Date().toISOString().slice(0, 7);
+
+/** Returns a payout's id with the month in which the tests began. */
+export const dated = (name: string) => `${name}-${month}`;
+
 export class Devnet {
   readonly folder = mkdtempSync(join(tmpdir(), "kestrel-sdk-"));
   validators: string[] = [];

@@ -5,8 +5,9 @@ import { agreedRecords } from "../src/confirmed.js";
 import * as sdk from "../src/index.js";
 import { otherForms } from "../src/name.js";
 import { PayoutRun, listOf } from "../src/payout.js";
+import { cleanPayoutName, payoutDayOf } from "../src/payout-date.js";
 import { Seen } from "../src/seen.js";
-import { network, payer as key } from "./vectors.js";
+import { network, payer as key, vectors } from "./vectors.js";
 import { Virtual } from "./virtual.js";
 
 const payee = sdk.Key.generate().address;
@@ -118,10 +119,31 @@ test("doubtful input is refused, also in a dry run", async () => {
   const inCents = { governance: async () => ({ reserve: "0", unit: "10000" }) };
   await assert.rejects(payOut(inCents, { dryRun: true }), /row 1: .* smallest unit/);
   await assert.rejects(payOut({}, { dryRun: null as any }), sdk.MalformedError);
-  for (const id of ["märz".normalize("NFD"), "märz\r", " märz", "\ufeffmärz"]) {
-    await assert.rejects(payOut({}, { dryRun: true }, 1, id), sdk.MalformedError);
+  for (const id of ["mä\trz", " \r\n"]) await assert.rejects(payOut({}, { dryRun: true }, 1, id), sdk.MalformedError);
+});
+
+const inVersion5 = { network: { ...network, committee: { protocol: 5 } } };
+
+test("a payout's name is cleaned and dated as in the vectors", async () => {
+  const { names, row } = vectors.version_5.payouts;
+  for (const { name, clean, day } of names) assert.deepEqual([cleanPayoutName(name), payoutDayOf(name)], [clean, day]);
+
+  const sent: sdk.Hex[] = [];
+  const script = { ...inVersion5, time: async () => 1.8e12, pay: async (p: sdk.Purchase) => sent.push(p.details!.raw) };
+  await payOut(script, {}, 1, `\ufeff${names[0].name} \r\n`);
+  const withoutPlan = (raw: string) => [raw.slice(0, 44), raw.slice(68)];
+  assert.deepEqual(sent.map(withoutPlan), [withoutPlan(row.details.raw)]);
+});
+
+test("only the ledger's decline, or a dry run, says that a payout's date will not do", async () => {
+  const decline = (reason: sdk.Reason) => () => Promise.reject(new sdk.DeclinedError({ reason } as sdk.ProvenReceipt));
+  for (const [id, reason] of Object.entries({ May: "date", "2001-10-11": "date", "2001-08-05": "closed" })) {
+    await assert.rejects(payOut(inVersion5, { dryRun: true }, 1, id), { reason });
+    await assert.rejects(payOut({ ...inVersion5, payProven: decline("payout_date") }, {}, 9, id), { reason });
+    const hiding = { ...inVersion5, rows: async () => unbegun, payProven: decline("already_paid") };
+    await assert.rejects(payOut(hiding, {}, 9, id), { reason: "incomplete" });
   }
-  await payOut({}, { dryRun: true }, 1, "märz");
+  for (const id of ["2001-10-10", "2001-08-06"]) await payOut(inVersion5, { dryRun: true }, 1, id); // It is 2001-09-09.
 });
 
 test("a slow payout ends soon after its first failure", async (t) => {

@@ -5,7 +5,7 @@ import { writeFileSync } from "node:fs";
 import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Client, Index, Key, P256Key, type Signer, isForbidden, mandate, newLogin, onBehalfOf } from "../src/index.js";
-import { Devnet, Program } from "./devnet.js";
+import { Devnet, Program, dated } from "./devnet.js";
 
 const devnet = new Devnet();
 const services: Program[] = [];
@@ -50,7 +50,7 @@ test("a stranger pays, a key reads its own account, and nobody reads another's",
   const part = { payment: sale.id, amount: 1n, reference: "by a key that may only refund" };
   await client.refund(onBehalfOf(shop.address, desk), new Index({ url: index }), part, locked);
   await client.refund(shop, new Index({ url: index }), { payment: sale.id, all: true }, locked);
-  const payout = { id: "wages", rows: [{ payee: customer.address, amount: 1_000_000n }] };
+  const payout = { id: dated("wages"), rows: [{ payee: customer.address, amount: 1_000_000n }] };
   for (const state of ["paid", "already_paid"]) assert.equal((await client.payOut(shop, payout))[0]!.state, state);
   await assert.rejects(client.balance(shop.address), isForbidden);
   await assert.rejects(client.follow({ accounts: [shop.address] }).next(), isForbidden);

@@ -3,7 +3,7 @@ import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import * as sdk from "../src/index.js";
 import { Connection } from "../src/connection.js";
-import { Devnet } from "./devnet.js";
+import { Devnet, dated } from "./devnet.js";
 import { serve } from "./scripted.js";
 
 test("a wallet is told of the request, and not of one attempt", { timeout: 180_000 }, async (t) => {
@@ -162,7 +162,7 @@ test("a wallet is told of the request, and not of one attempt", { timeout: 180_0
     const sell = async () => shop!.newRequest({ payee, amount: 1n, lifetimeMs: 86_400_000 });
     for (let tries = 0; tries < 50 && !(await sell().catch(() => sleep(100)));) tries++;
     await sell();
-    await payroll!.payOut(rich, { id: "May", rows: [{ payee, amount: 1n }] });
+    await payroll!.payOut(rich, { id: dated("May"), rows: [{ payee, amount: 1n }] });
   });
 
   await t.test("an attempt that expires does not hide that another has paid", async () => {

@@ -238,3 +238,9 @@ test("a genesis of a later version may still serve this library", () => {
   assert.equal(new sdk.Network(genesis).chainId, chain_id);
   assert.throws(() => new sdk.Network({ ...genesis, oldest_client: undefined }), sdk.MalformedError);
 });
+
+test("a genesis's id covers its limit on records", () => {
+  const { genesis, chain_id } = vectors.version_5.record_limit;
+  assert.equal(new sdk.Network(genesis).chainId, chain_id);
+  assert.throws(() => new sdk.Network({ ...genesis, record_limit: 2 ** 30 }), sdk.MalformedError);
+});
