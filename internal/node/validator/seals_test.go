@@ -276,7 +276,9 @@ func TestALaneRefusesAChangeThatWouldEndSealingUnlessTheActSaysSo(t *testing.T) 
 			if n.stop(2); c.forgets {
 				n.stop(1)
 				newHost := t.TempDir()
-				n.adjust = append(n.adjust, func(v int, config *Config) { config.RecordPrefix = filepath.Join(newHost, fmt.Sprint(v)) })
+				n.adjust = append(n.adjust, func(_ int, config *Config) {
+					config.Anchor, config.AllowNoAnchor, config.RecordPrefix = "", true, filepath.Join(newHost, "key")
+				})
 				n.start(1)
 			}
 			time.Sleep(10 * time.Second)
