@@ -19,7 +19,7 @@ export async function search({ account }, encoded) {
   if (named.account) return { redirect: `#/account/${named.account}` };
 
   const accounts = account ? [account.toLowerCase()] : known.accounts;
-  const found = await Promise.all([...accounts.slice(0, mostAccounts).map((one) => withReference(one, text)), withNumber(name)]);
+  const found = await Promise.all([...accounts.slice(0, mostAccounts).map((one) => withReference(one, text)), withNumber(name), withoutPrefix(name)]);
   const others = accounts.length > mostAccounts ? [warning(`Only ${mostAccounts} of ${count(accounts.length)} accounts were searched.`)] : [];
   return { title: "Search", content: [headline("Search", reference(text)), ...found.flat(), ...others, ...askForAccount(text).content] };
 }
@@ -32,7 +32,16 @@ async function withNumber(name) {
   return block ? [card("Block", "", element("p", {}, link("block", block.number, `Block ${count(block.number)}`), " has this number."))] : [];
 }
 
-async function withReference(account, text) {
+// Digits that lack their 0x may be a reference too, so they only get a link.
+async function withoutPrefix(name) {
+  if (!/^([0-9a-f]{40}|[0-9a-f]{64})$/i.test(name)) return [];
+  const { account, payment, unknown } = await ask("search", { q: `0x${name}` }).catch(notHeld).catch(excuse("invalid_request", "not_found", "forbidden"));
+  if (unknown) return [card("With 0x", "", cannotKnow(unknown))];
+  if (payment) return [card("Payment", "", element("p", {}, shortLink("payment", payment.id), " has this id."))];
+  return account ? [card("Account", "", element("p", {}, shortLink("account", account), " has this address."))] : [];
+}
+
+export async function withReference(account, text) {
   const title = element("span", {}, "Payments of ", shortLink("account", account));
   const { payments, next, as_of, unknown, refusal } = await askHistory(account, { reference: text, limit: 5 })
     .catch(excuse("invalid_request"))

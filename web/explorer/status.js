@@ -29,6 +29,7 @@ export class StatusLine {
     const [text, tone, alarm = ""] = this.#judgeIndex() ?? this.#judgeView(view, held);
     setText(byId("connection"), text);
     byId("connection").className = `state ${tone}`;
+    byId("paused").hidden = !held;
     setText(byId("banner"), alarm);
     byId("banner").className = tone;
     document.body.classList.toggle("disconnected", tone === "bad");

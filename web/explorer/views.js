@@ -7,7 +7,7 @@ import { ask, known } from "./api.js";
 import { withLegs } from "./history.js";
 import { describeKeyChange } from "./keys.js";
 import { badge, blockTable, card, facts, faint, formatTime, headline, isAccount, money, mono, notice, pager, paymentTable, reference, refundState, sourceOf, table, time, warning } from "./parts.js";
-import { search } from "./search.js";
+import { search, withReference } from "./search.js";
 import { signIn } from "./sign-in.js";
 
 const pageSize = 25;
@@ -137,7 +137,7 @@ async function payment({ page }, id) {
   const content = [
     headline(title, badge(found.hold?.state ?? (refunded === "0" ? outcomeOf(found) : refundState(found)))),
     element("section", { className: "card" },
-      hasAmount(found) ? element("p", { className: "sum" }, money(element(paid ? "span" : "s", {}, formatAmount(found.total ?? found.amount)))) : "",
+      hasAmount(found) ? element("p", { className: "sum" }, ...describeSum(found)) : "",
       facts({
         Outcome: paid ? effectOf(found) : `No money moved. ${whyDeclined(found)}`,
         Level: element("span", {}, badge(found.level), " ", faint(levels[found.level])),
@@ -164,6 +164,13 @@ async function payment({ page }, id) {
       paymentTable(refunds, page ? "No more refunds." : "None in this index."), pager(`payment/${id}`, { page }, next, ["First", "More"])));
   }
   return { title: `${title} ${short(found.id)}`, live: found.hold?.state === "open" || unsettled([found, ...refunds]) || awaitsSeal(found, answer.as_of), content };
+}
+
+// A hold's figure stands under its state, so it is what is still held, or else what was captured.
+function describeSum({ outcome, total, amount, hold }) {
+  if (!hold) return [money(element(outcome === "paid" ? "span" : "s", {}, formatAmount(total ?? amount)))];
+  const [part, word] = hold.state === "open" ? [hold.held, "held"] : [hold.captured, "captured"];
+  return [money(formatAmount(part)), faint(part === hold.amount ? ` ${word}` : ` ${word}, of ${formatAmount(hold.amount)}`)];
 }
 
 function stepCards(steps) {
@@ -195,11 +202,21 @@ function describeOriginal({ refunds, is_refund }) {
 }
 
 async function request(_, encoded) {
-  const { state, payment: found, extra, more_extra } = await ask("request", { uri: decodeURIComponent(encoded), level: "locked" });
+  const uri = decodeURIComponent(encoded);
+  const { state, payment: found, extra, more_extra, reusable } = await ask("request", { uri, level: "locked" })
+    .catch((error) => (error.reason === "invalid_request" && /a reusable request/.test(error.message) ? { reusable: true } : Promise.reject(error)));
+  if (reusable) return printedCode(uri);
   if (extra) return paidTooOften([found, ...extra], more_extra);
   if (found) return payment({}, found.id); // The page stays with the request, since another account may yet pay it.
   if (state === "expired") return notice("Expired unpaid", "Nobody paid this request, and nobody can any more.");
   return { ...notice("Not paid yet", "This request can still be paid. This page will show the payment once it is locked."), live: true };
+}
+
+// The index has read the URI, so it is well formed.
+async function printedCode(uri) {
+  const { pathname: payee, searchParams } = new URL(uri);
+  const about = notice("Printed code", "It never expires, and each use is a new payment. These payments have its reference, which any payer can write.");
+  return { ...about, content: [...about.content, ...(await withReference(payee, searchParams.get("reference")))] };
 }
 
 function paidTooOften(all, more) {

@@ -96,6 +96,37 @@ test("only an open hold says what each payee would get, the shop too", async () 
   assert.doesNotMatch(await page.textContent(".facts"), /If all is captured|gets|Still held/);
 });
 
+test("a hold's figure is what is held, or else what was captured", async () => {
+  for (const [hold, figure] of [[captured, "45.00 XTS captured, of 60.00"], [released, "0.00 XTS captured, of 50.00"], [open, "20.00 XTS held, of 30.00"]]) {
+    await visit(`payment/${hold.id}`);
+    assert.equal(await page.textContent(".sum"), figure);
+  }
+});
+
+test("search finds the uses of a printed code", async () => {
+  const { uri } = await run("request", "--to", key(1), "--amount", "3", "--reference", "stall 1+2", "--reusable");
+  const use = await run("pay", uri, "--key", key(4));
+  await indexed(devnet.index, use);
+  await visit(`search/${encodeURIComponent(uri)}`);
+  await shows("main h1", "Printed code");
+  await row(use).waitFor();
+});
+
+test("search finds an id or an account without its 0x", async () => {
+  await visit("");
+  for (const [kind, name] of [["payment", split.id], ["account", shop]]) {
+    await search(name.slice(2));
+    await page.locator(`main a[href='#/${kind}/${name}']`).waitFor();
+  }
+});
+
+test("the devnet's search says in its own words why it finds nothing", async () => {
+  for (const [path, words] of [["block/99999999", "not reached"], [`account/0xABcdef${"0".repeat(34)}`, "a digit may be wrong"], [`payment/0x${"12".repeat(32)}`, "No payment has this id"]]) {
+    await page.goto(`${devnet.dashboard}/#/${path}`);
+    await shows("#found-body", words);
+  }
+});
+
 test("a release is no capture", async () => {
   await visit(`payment/${released.id}`);
   assert.equal(await card("Captures"), "CapturesNothing has been captured, so nobody has been paid.");

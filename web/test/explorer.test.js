@@ -59,7 +59,11 @@ test("a moving list holds still under the pointer", async () => {
   const held = await column(".number");
   for (let polls = 0; polls < 3; polls++) await page.waitForResponse(/v1\/status/);
   assert.deepEqual(await column(".number"), held);
+  await page.evaluate(() => scrollBy(0, 150));
+  const { y, height } = await page.locator("#paused").boundingBox();
+  assert.ok(y > 0 && y + height <= page.viewportSize().height, "no sign of the pause is in view");
   await page.mouse.move(0, 0);
+  await page.locator("#paused").waitFor({ state: "hidden" });
 });
 
 test("search finds a payment, with its parties, time, level and refunds", async () => {
@@ -190,6 +194,7 @@ test("an index that keeps strangers out asks for a token, and shows only its acc
 
 test("an account and a payment follow the chain, and what was typed stays", async () => {
   await page.mouse.move(0, 0);
+  await page.goto("about:blank"); // The last view has the same balance, and a form that is about to go.
   await page.goto(`${devnet.index}/#/account/${sale.payee}`);
   await shows(".sum", "1,025.00 XTS");
   await page.getByLabel("Reference", { exact: true }).fill("half typ");
