@@ -70,7 +70,8 @@ function outcome(fault, block, chain, canRevoke) {
   }
   if (block.number > chain.final.block) return ["warn", "Undecided", "Waiting for a majority to finish the block."];
   const finisher = `v${block.parts.at(-1).proposer}`;
-  const ending = finisher === fault.nodes[0] ? "All that it showed became final." : `${finisher} finished the block, and nothing was revoked.`;
+  const ending = finisher === fault.nodes[0] ? "" : `${finisher} finished the block. `;
+  const seen = "All that this page was shown became final. Other nodes may have been shown more, and had that revoked.";
   const hint = fault.do === "cut-off" && !canRevoke ? " A revocation takes at least five validators." : "";
-  return ["good", "Kept", ending + hint];
+  return ["good", "Kept", ending + seen + hint];
 }

@@ -14,6 +14,10 @@ export class Devnet extends EventTarget {
     return this.state.nodes.filter((node) => node.role === "validator");
   }
 
+  get hasCurrentNode() {
+    return this.reachable && this.state.nodes.some(isCurrent);
+  }
+
   async poll() {
     for (;;) {
       try {

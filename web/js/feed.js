@@ -46,6 +46,8 @@ export class Feed extends EventTarget {
 
   async follow() {
     for (let failures = 0; ; failures++) {
+      // A browser delays new WebSockets by seconds once many have failed, so dial only when that can work.
+      while (this.node && !this.#devnet.hasCurrentNode) await sleep(100);
       const candidates = this.#candidates();
       const others = candidates.filter((node) => node.name !== this.node?.name);
       this.node = others[failures % others.length] ?? candidates[0];

@@ -4,12 +4,20 @@ import { views } from "./views.js";
 
 const shapes = { payment: /^0x[0-9a-f]{64}$/i, account: /^0x[0-9a-f]{40}$/i, block: /^[1-9]\d{0,14}$/ };
 
+const refusals = {
+  block: { not_found: "The chain has not reached this block." },
+  account: { invalid_params: "The capitals of this address do not match its checksum, so a digit may be wrong." },
+  payment: { invalid_params: "No payment has this id, and this node knows no Ethereum transaction with this hash." },
+};
+const explain = (kind, { reason }) =>
+  refusals[kind][reason] ?? (reason === "pruned" ? "This node no longer has it. Try the explorer." : "No answer from the node just now. Try again.");
+
 export function showSearch(feed, explorer) {
   const [form, dialog] = [byId("search"), byId("found")];
   form.query.oninput = () => form.query.setCustomValidity("");
   form.onsubmit = (event) => {
     event.preventDefault();
-    const key = form.query.value.replace(/[\s,#]/g, "");
+    const key = form.query.value.replace(/[\s,#]/g, "").replace(/^(?=[0-9a-f]{40})/i, "0x");
     const kind = Object.keys(shapes).find((one) => shapes[one].test(key));
     if (kind) return void (location.hash = `/${kind}/${key}`);
     form.query.setCustomValidity("Give a block's number, an account (0x and 40 digits) or a payment's id (0x and 64).");
@@ -30,7 +38,7 @@ async function route(feed, dialog, explorer) {
   if (explorer) Object.assign(byId("found-more"), { href: `${explorer}/${hash}`, hidden: false });
   byId("found-body").replaceChildren("Looking…");
   if (!dialog.open) dialog.showModal();
-  const { title, content } = await views[kind](feed, key).catch((error) => ({ content: [element("p", { className: "bad" }, `No answer: ${error.message}.`)] }));
+  const { title, content } = await views[kind](feed, key).catch((error) => ({ content: [element("p", { className: "bad" }, explain(kind, error))] }));
   if (location.hash !== hash) return;
   if (title) setText(byId("found-title"), title);
   byId("found-body").replaceChildren(...content);

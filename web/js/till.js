@@ -5,6 +5,7 @@ import { Client, DeclinedError, Key, formatRequest, parseAmount } from "./sdk.js
 import { nextOrder, openWallet, shopSeed } from "./wallet.js";
 
 const levels = ["provisional", "locked", "final"];
+const purseMillis = 2000;
 const note = (...children) => byId("till-note").replaceChildren(...children);
 
 const explanations = {
@@ -46,6 +47,7 @@ export async function showTill(devnet) {
 class Till {
   #connecting;
   #funded = false;
+  #watches = 0; // waits for another wallet
   #request; // for the latest order
   #paid; // the latest request that this wallet has paid. A declined one can be tried again.
   #asking = new AbortController(); // ends the wait for another wallet
@@ -53,6 +55,16 @@ class Till {
   constructor(devnet, wallet, shop) {
     Object.assign(this, { devnet, wallet, shop });
     this.#readPurses();
+    // Money also moves without the till, as in a refund.
+    setInterval(() => devnet.hasCurrentNode && this.#readPurses(), purseMillis);
+    devnet.addEventListener("change", () => !devnet.reachable && this.#hangUp());
+  }
+
+  // An idle client would go on dialling, which the browser holds against the whole page once the devnet is back.
+  #hangUp() {
+    if (isBusy(byId("again")) || this.#watches > 0) return;
+    this.#connecting?.then((client) => client.close(), () => {});
+    this.#connecting = null;
   }
 
   #client() {
@@ -84,7 +96,8 @@ class Till {
     setText(byId("again"), "Pay it here");
     note("Scan the code within 50 seconds, or give the request to “kestrel pay”.");
     const asking = (this.#asking = new AbortController());
-    this.#awaitOtherWallet(asking.signal).catch((error) => {
+    this.#watches++;
+    this.#awaitOtherWallet(asking.signal).finally(() => this.#watches--).catch((error) => {
       if (asking.signal.aborted) return;
       byId("again").hidden = true;
       mark("provisional");
@@ -111,6 +124,9 @@ class Till {
     for (const level of levels) mark(level);
     const client = await this.#client();
     await client.time({ signal: AbortSignal.timeout(10_000) });
+    // Nodes refuse such an amount, but only the request's expiry would prove that to the wallet.
+    const { supply } = await client.governance({ signal: AbortSignal.timeout(10_000) });
+    if (BigInt(amount) > BigInt(supply)) throw new Error("the amount is more than all the money there is");
     this.#request = client.newRequest({ payee: this.shop, amount, reference: `till ${nextOrder()}`, lifetimeMs: 1000 * lifetimeSeconds });
     const uri = formatRequest(this.#request);
     byId("code").replaceChildren(qrCode(uri, "The shop's payment request, as a QR code"));
@@ -131,10 +147,11 @@ class Till {
       return note("The same request is the same purchase, ", link("payment", receipt.id, short(receipt.id)), ", so no money moved this time.");
     }
     if (receipt.outcome === "paid") this.#paid = this.#request;
+    const paid = receipt.outcome === "paid";
     note(
-      receipt.outcome === "paid" ? "Payment " : `${whyDeclined(receipt)} Payment `,
+      paid ? "Payment " : `${whyDeclined(receipt)} Payment `,
       link("payment", receipt.id, short(receipt.id)),
-      `${revoked ? " was revoked, and then" : ""} went through v${receipt.lane} into `,
+      `${revoked ? " was revoked, and then" : ""} ${paid ? `went through v${receipt.lane} into` : "was declined in"} `,
       link("block", receipt.block, `block ${receipt.block}`), ".",
     );
   }
@@ -162,7 +179,7 @@ class Till {
   }
 
   #readPurses() {
-    const read = async (account) => (await this.#client()).balance(account, { level: "provisional" });
+    const read = async (account) => (await this.#client()).balance(account, { level: "provisional", signal: AbortSignal.timeout(purseMillis) });
     Promise.all([read(this.wallet.address), read(this.shop)]).then(
       ([wallet, shop]) => {
         this.#funded ||= wallet.balance !== "0";
@@ -174,8 +191,12 @@ class Till {
 
   #showPurses(wallet, shop) {
     const figure = (balance) => ` ${balance ? formatAmount(balance) : "unknown"}`;
-    byId("wallet").replaceChildren(link("account", this.wallet.address, "Wallet"), figure(wallet));
-    byId("shop").replaceChildren(link("account", this.shop, "Shop"), figure(shop));
+    const show = (purse, account, name, balance) => {
+      if (!purse.querySelector("a")) purse.replaceChildren(link("account", account, name), ""); // The link stays, since it may have the focus.
+      purse.lastChild.data = figure(balance);
+    };
+    show(byId("wallet"), this.wallet.address, "Wallet", wallet);
+    show(byId("shop"), this.shop, "Shop", shop);
   }
 }
 

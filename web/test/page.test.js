@@ -123,7 +123,7 @@ test("search finds the payment, and its links work in another window", async () 
   await other.locator("#found dd a[href^='#/account']").last().click();
   await shows("#found", "Final balance12.345678", other);
   await other.goto(`${devnet.dashboard}/#/block/99999999`);
-  await shows("#found", "No answer", other);
+  await shows("#found", "has not reached this block", other);
   await other.close();
 
   await page.keyboard.press("Escape");
@@ -196,6 +196,7 @@ test("the till shows a decline as one", async () => {
   await ring("5000");
   await shows("#till-note", "too little");
   await shows("#step-provisional", "Declined");
+  assert.match(await page.textContent("#till-note"), /was declined in block/);
 });
 
 test("a declined request is paid after a top-up, and the till says so", async () => {
@@ -212,6 +213,19 @@ test("a declined request is paid after a top-up, and the till says so", async ()
   }
   assert.match(await page.textContent("#till-note"), /^Payment 0x/);
   await shows("#step-provisional", "Paid");
+});
+
+test("the till refuses an amount above the supply without a request", async () => {
+  const before = await page.textContent("#request-uri");
+  await ring("999999999999");
+  await shows("#till-note", "more than all the money");
+  assert.equal(await page.textContent("#request-uri"), before);
+});
+
+test("the till's balances follow money that it did not move", async () => {
+  const [before, shop] = [await page.textContent("#shop"), (await page.getAttribute("#shop a", "href")).split("/").at(-1)];
+  await kestrel("pay", "--json", "--node", devnet.validators.join(), "--key", `${devnet.dir}/keys/account-0.key`, "--to", shop, "--amount", "1");
+  await page.waitForFunction((text) => ![text, "Shop unknown"].includes(document.querySelector("#shop").textContent), before);
 });
 
 test("a stranger's capture of an invented hold is not shown as its claimed payer's", async (t) => {
@@ -268,7 +282,7 @@ for (const [button, verb] of [["Kill", "killed"], ["Pause", "paused"]]) {
     await strike(button);
     await shows("#nodes", verb);
     await shows("#incident", new RegExp(`^(Kept|Revoked).*was ${verb}`));
-    assert.match(await page.textContent("#incident"), /^Kept/);
+    assert.match(await page.textContent("#incident"), /^Kept.*All that this page was shown/);
   });
 }
 
@@ -298,6 +312,14 @@ test("it fits a phone", async () => {
 test("it says when it is disconnected", async () => {
   await devnet.stop();
   await shows("[role=alert]", "Disconnected");
+});
+
+test("it opens no more sockets while it is disconnected, which the browser would hold against it afterwards", async () => {
+  await page.waitForTimeout(3000);
+  let opened = 0;
+  page.on("websocket", () => opened++);
+  await page.waitForTimeout(3000);
+  assert.equal(opened, 0);
 });
 
 test("it loaded nothing from elsewhere, and nothing went wrong", () => {
