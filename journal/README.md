@@ -92,6 +92,7 @@ Bugs have [a journal of their own](bugs/README.md).
 | [taking-the-replica-apart](taking-the-replica-apart.md) | The replica's reader became seven types, each with its own state. |
 | [freezes](freezes.md) | Freezes are acts whose version lies in the account's record. Old tills are spared the new reasons. |
 | [passkeys](passkeys.md) | A P-256 key endorses a one-off send key, so a tap needs one prompt. What a fifth of such payers cost. |
+| [typos-in-addresses](typos-in-addresses.md) | Where the commands print checksums, and when they ask before paying. |
 | **Read nodes and clients** | |
 | [keeping-strangers-out](keeping-strangers-out.md) | Bearer tokens with their own limits, and gossip only within trusted networks. |
 | [relay-tree](relay-tree.md) | How the tree forms, repairs itself, and knows that it is stale. |

@@ -444,6 +444,7 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [Waits for requests took all a token's connections, and then lacked one for their proofs](waits-take-the-connection-that-they-need.md)
 - [The webhook routes ignored unknown parameters, and acted](webhook-routes-ignore-parameters.md)
 - [An index that knew of a fork still called undone payments paid](webhooks-for-undone-payments.md)
+- [After a restart, the devnet's page called no node current](page-dials-while-the-devnet-is-down.md)
 
 ## Halts
 
