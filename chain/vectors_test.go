@@ -173,8 +173,6 @@ func (s *sample) vectors() object {
 		"payments":    payments,
 		"refund":      refundVector(s.refund()),
 		"sales":       s.saleVectors(),
-		"fences":      s.fenceVectors(),
-		"keep_only":   s.keepOnlyVector(),
 		"acts":        s.actVectors(),
 		"p256":        s.p256Vectors(),
 		"freezes":     s.freezeVectors(),

@@ -26,6 +26,8 @@ func (s *sample) version5Vectors() object {
 		"refunds":       refundVectors(),
 		"record_limit":  s.recordLimitVector(),
 		"payouts":       s.payoutVectors(),
+		"fences":        s.fenceVectors(),
+		"keep_only":     s.keepOnlyVector(),
 		"absence":       s.absenceVectors(),
 		"place":         object{"seq": 7, "index": 262_143, "encoded": Bytes(AppendPlace(nil, 7, 262_143))},
 		"later_genesis": object{"genesis": later, "chain_id": must(NewNetwork(later)).ID},

@@ -17,14 +17,14 @@ import (
 func BenchmarkExecutingRetail(b *testing.B) {
 	const duration, warmUp = 8 * time.Second, 40
 	shape := Shape{Validators: 40, Accounts: 1_000_000, Balance: 1000 * chain.Unit, Usage: scenario.AccountUsage{Openings: 12_000}}
-	l := &Load{config: Config{Balance: shape.Balance}, network: new(chain.Network), quick: newQuickSigner(shape.Accounts)}
+	committee := &chain.Committee{Protocol: chain.LatestProtocol}
+	l := &Load{config: Config{Balance: shape.Balance}, network: &chain.Network{Committee: committee}, quick: newQuickSigner(shape.Accounts)}
 	l.start.Store(new(time.Now()))
 	opening, first := l.openingOf(b, shape), chain.SlotAt(l.chainTime(0))
 	l.config.Schedule = Mix(1, 100_000, duration, shape).WithBusyShop(0.3).WithRetail(1, shape)
 	l.survey = l.config.Schedule.survey(shape)
 	l.desks.capped.Store(true)
 	partials := l.partialsOf(l.config.Schedule)
-	committee := &chain.Committee{Protocol: chain.LatestProtocol}
 	var took []time.Duration
 	for b.Loop() {
 		state := ledger.New(opening, new(chain.Governance))

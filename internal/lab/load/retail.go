@@ -18,6 +18,8 @@ const (
 	releasedShare, forgottenShare = 0.1, 0.05
 	// One sale in so many has no fee.
 	feelessEvery = 10
+	// One sale in so many names a fence, as an attempt at a link or with a tip does.
+	fencedEvery = 10
 	// feeAccount gets all the fees.
 	feeAccount = 0
 

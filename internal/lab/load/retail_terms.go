@@ -20,7 +20,7 @@ func (l *Load) retailTerms(order *Order, plain chain.Purchase) (terms chain.Purc
 	var err error
 	switch refund := l.desks.find(order); order.Kind {
 	case SaleOrder:
-		terms, err = plain.WithSale(chain.Sale{Parts: l.feeOf(order)})
+		terms, err = plain.WithSale(chain.Sale{Parts: l.feeOf(order), Fence: l.fenceOf(order)})
 	case HoldOrder:
 		terms, err = plain.WithSale(chain.Sale{Parts: l.feeOf(order), HoldUntil: plain.Expiry + holdSeconds})
 	case ForgottenHoldOrder:
@@ -29,11 +29,11 @@ func (l *Load) retailTerms(order *Order, plain chain.Purchase) (terms chain.Purc
 		placed := l.originOf(order)
 		hold := chain.Hold{Amount: placed.Total(), Held: placed.Total(), Parts: placed.Sale().Parts}
 		plain.Payer = plain.Payee
-		terms, err = plain.WithCapture(chain.Capture{Hold: placed.ID(l.network.ID), From: placed.Payer, Parts: hold.PartsOf(plain.Amount)})
+		terms, err = plain.WithCapture(chain.Capture{Hold: placed.ID(l.network.ID), From: placed.Payer, Parts: hold.PartsOf(plain.Amount), Fence: l.fenceOf(order)})
 	case ReleaseOrder:
 		placed := l.originOf(order)
 		plain.Payer, plain.Amount = plain.Payee, 0
-		terms, err = plain.WithRelease(placed.ID(l.network.ID), placed.Payer)
+		terms, err = plain.WithFencedRelease(placed.ID(l.network.ID), placed.Payer, l.fenceOf(order))
 	case RefundOrder:
 		if terms = plain; refund != nil { // Until it has begun, its terms are not known.
 			terms = refund.terms
@@ -47,6 +47,14 @@ func (l *Load) retailTerms(order *Order, plain chain.Purchase) (terms chain.Purc
 		panic(fmt.Sprintf("load: the terms of %+v: %v", *order, err))
 	}
 	return terms
+}
+
+// fenceOf names one wherever the clients would. Each order is the first attempt at its subject.
+func (l *Load) fenceOf(order *Order) chain.Fence {
+	if l.network.Committee.Version().Rules().FencesDeclines && (order.Kind != SaleOrder || order.Fee && order.Number%fencedEvery == 1) {
+		return chain.NoFence
+	}
+	return 0
 }
 
 func (l *Load) feeOf(order *Order) []chain.Part {

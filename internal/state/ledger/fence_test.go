@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"encoding/binary"
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -265,6 +266,28 @@ func TestOnlyAHoldThatIsClosedDeclinesAFencedCaptureAsClosed(t *testing.T) {
 		capture, _ := f.plain(shop, shop, 10).WithCapture(chain.Capture{Hold: id, From: step.from, Held: step.held, Fence: f.fence(chain.HoldFenceKey(id, shop))})
 		if r := f.send(capture); r.Reason != step.want || r.Outcome == chain.Void {
 			t.Errorf("capture %d is %v for %v", i, r.Outcome, r.Reason)
+		}
+	}
+}
+
+// BenchmarkExecuteFences times first attempts at links that are paid, and such that are declined and so put up fences.
+func BenchmarkExecuteFences(b *testing.B) {
+	for name, amount := range map[string]chain.Amount{"paid": 1, "declined": price} {
+		for _, fence := range []chain.Fence{0, chain.NoFence} {
+			b.Run(fmt.Sprint(name, ",fence=", fence), func(b *testing.B) {
+				f, l, receipts := newFenceTale(), ledger.New(opening(60_000), new(chain.Governance)), plainPayments(60_000, 2500)
+				for i, r := range receipts {
+					link := requestOfSort("link")
+					link.Payee, link.Amount, link.Reference = r.Payee, amount, fmt.Sprint(i)
+					p := f.attempt(link, r.Payer, fence)
+					receipts[i] = chain.Receipt{ID: p.ID(chain.Hash{}), Purchase: p}
+				}
+				parties, committee := l.Resolve(nil, receipts), &chain.Committee{Protocol: chain.LatestProtocol}
+				for b.Loop() {
+					l.Execute(l.Base(), committee, now, receipts, parties)
+				}
+				b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(receipts)), "ns/payment")
+			})
 		}
 	}
 }

@@ -10,7 +10,7 @@ import { vectors } from "./vectors.js";
 
 test("fences, cancellations and kept keys are encoded as the vectors have them", () => {
   const chain_id = vectors.genesis.chain_id;
-  for (const { purchase, id, request, attempt, capture, release, cancels, fence_key, cancel_key } of vectors.fences) {
+  for (const { purchase, id, request, attempt, capture, release, cancels, fence_key, cancel_key } of vectors.version_5.fences) {
     const { details, ...plain } = { chain_id, ...purchase };
     const made = request
       ? purchaseOf(request, purchase.payer, attempt)
@@ -27,7 +27,7 @@ test("fences, cancellations and kept keys are encoded as the vectors have them",
         fence_key,
       );
   }
-  const { keys, change, purchase } = vectors.keep_only;
+  const { keys, change, purchase } = vectors.version_5.keep_only;
   assert.deepEqual(
     keys.map(({ key, ...grant }: any) => keyTag(key, grant)),
     change.keep,
