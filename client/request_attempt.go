@@ -21,7 +21,7 @@ func (c *Client) PurchaseFor(ctx context.Context, request chain.Request, payer c
 		return Purchase{ChainID: request.ChainID, Purchase: terms}, err
 	}
 	for a := (chain.Attempt{Payer: payer}); ; a.Retry++ {
-		if a.Fence == 0 && (a.Retry > 0 || request.IsLasting() || request.IsReusable()) {
+		if a.Fence == 0 && (a.Retry > 0 || request.Open || request.IsLasting() || request.IsReusable()) {
 			a.Fence = c.FenceFor(ctx, request, payer)
 		}
 		if purchase, err := c.attempt(ctx, request, a, chain.DefaultLifetime); err != nil || !c.guards(request) || !c.nodes.declines.has(purchase.ID()) {

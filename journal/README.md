@@ -114,6 +114,7 @@ Bugs have [a journal of their own](bugs/README.md).
 | [looking-requests-up](looking-requests-up.md) | Tills replayed the chain for each sale. Nodes now find a request by its terms. |
 | [requests-paid-once](requests-paid-once.md) | A mark in the salt lets the ledger pay a request once, also for older wallets, and a record outlasts the history. |
 | [payouts](payouts.md) | Rows that are paid once without a local file, one proof for a payroll, and 10,000 calls of the SDK at once. |
+| [fences](fences.md) | A decline rules out its account's earlier attempts, so it is safe with its block. Shops and wallets can cancel. |
 | [payment-requests](payment-requests.md) | A salt keeps two orders apart, and the shop's request makes two taps one purchase. |
 | [silent-connections](silent-connections.md) | A power loss closes no connection, and two Go clients kept theirs. |
 | [stock-wallets-pay-once](stock-wallets-pay-once.md) | A transfer that may execute gets its hash, and the calls around it wait instead of failing. |
@@ -128,6 +129,7 @@ Bugs have [a journal of their own](bugs/README.md).
 | [shop-mistakes](shop-mistakes.md) | One call says whether a request is paid, refunds and requests have different salts, and the largest payments' webhooks go first. |
 | [index-intake](index-intake.md) | The index writes on several connections, drops months behind a horizon, and gives a group one endpoint. |
 | [index-segments](index-segments.md) | The index's SQL keys start with a segment number, so writes stay in one place. Both designs were run for 30 minutes. |
+| [keeping-only-keys](keeping-only-keys.md) | The owner says which keys stay, since the ledger cannot tell a theft from a rotation. Why origins stay too. |
 | [account-keys](account-keys.md) | A payment without authority is void, the header commits to signers, and only what gives authority names a version. |
 | [index-exactly-once](index-exactly-once.md) | One transaction holds the index's rows, its webhooks and its cursor, and every failure is handled as a crash. |
 | [sqlite-checkpoints](sqlite-checkpoints.md) | A second connection copies SQLite's log into the database, so that no commit holds up the webhooks. |

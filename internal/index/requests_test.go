@@ -192,3 +192,51 @@ func TestAWatchedRequestEndsWithOneWebhook(t *testing.T) {
 		expectEnds("early request.paid paid", "late request.paid paid", "revoked request.expired expired")
 	})
 }
+
+func TestACancelledRequestExpiresAtOnceAndIsNeverCalledPaid(t *testing.T) {
+	onBothDatabases(t, func(t *testing.T, f *fixture) {
+		f.inLatestProtocol()
+		f.node.Finalize()
+		s, shop := f.start().catchUp(), f.newReceiver()
+		s.addEndpoint(shop, f.Address(0), chain.Provisional)
+		brief := f.request(1)
+		brief.Salt = chain.Salt([]byte(chain.RequestMark + "order"))
+		link := brief
+		link.Since, link.Expiry = f.Slot.Second(), f.Slot.Second()+86_400
+		for _, request := range []chain.Request{brief, link} {
+			if err := s.client(token).WatchRequest(t.Context(), request); err != nil {
+				t.Fatal(err)
+			}
+			cancellation := must(request.Cancellation(brief.Expiry, request.Salt))
+			forged := cancellation
+			forged.Payer, forged.Payee = f.Address(2), f.Address(2)
+			base := f.node.Finalize(forged).Header.Seq
+			f.node.Propose(cancellation)
+			s.expectState(request, chain.Provisional, api.RequestOpen)
+			f.node.Fork(base)
+			f.node.Finalize(cancellation)
+			if !s.expectState(request, chain.Final, api.RequestExpired).Cancelled {
+				t.Error("the status does not say that it was cancelled")
+			}
+		}
+		s.drain(shop)
+		told := shop.messages()
+		if len(told) != 2 || slices.ContainsFunc(told, func(m request) bool { return m.Type != api.WebhookRequestExpired || !m.Request.Cancelled }) {
+			t.Errorf("the shop was told %+v", told)
+		}
+	})
+}
+
+func TestKeepingOnlySomeKeysIsAnnouncedAsARevocation(t *testing.T) {
+	onBothDatabases(t, func(t *testing.T, f *fixture) {
+		f.inLatestProtocol()
+		f.node.Finalize()
+		s, owner := f.start().catchUp(), f.newReceiver()
+		s.addEndpoint(owner, f.Address(0), chain.Final)
+		f.node.Finalize(must(f.Purchase(0, 0, 0).WithKeyChange(chain.KeyChange{Action: chain.KeepOnlyKeys, Keep: []chain.KeyTag{{1}}})))
+		s.drain(owner)
+		if told := owner.messages(); len(told) != 1 || told[0].Type != "key.revoked" || told[0].Payment.OfKeys.Keep[0] != (chain.KeyTag{1}) {
+			t.Errorf("the owner was told %+v", told)
+		}
+	})
+}

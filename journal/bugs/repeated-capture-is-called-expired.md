@@ -1,6 +1,6 @@
 # A repeated capture was called expired, although it had been made
 
-**Partly open:** see [the known issues](../../docs/known-issues.md#clients).
+**Since version 5** a declined capture is safe: see [fences](../fences.md).
 
 **Found by** an independent test of the clients.
 

@@ -12,7 +12,7 @@
 
 **Cost.** 20 bytes in an origin for each sponsor that stands twice. A payment of money reads none.
 
-**Still open.** A stolen owner key that has left is forgotten if the sponsors before it and the listed ones after it fill an origin, as after 63 rotations by the owner: `TestKnownIssueAFullOriginForgetsAStolenKeyThatHasLeft`. Shedding the oldest instead would let a thief's rotations do the same on any account. The ledger cannot tell whose rotations they are, so a cure needs storage that grows with each one, or a limit on them.
+**What is left** is cured by [keeping only some keys](../keeping-only-keys.md). A stolen owner key that has left is forgotten if the sponsors before it and the listed ones after it fill an origin, as after 63 rotations by the owner. Shedding the oldest instead would let a thief's rotations do the same on any account. The ledger cannot tell whose rotations they are, so a cure needs storage that grows with each one, or a limit on them.
 
 We tried the limit: an origin sheds nothing, and a key whose origin is full can add no other. That cures it. But after 97 rotations an account's only owner key could never be replaced, even if it were stolen, which is worse. So we undid it.
 Untried: letting only an account's sole owner key shed, and refusing the others.

@@ -57,7 +57,7 @@ func (w *world) useKeys() {
 		ring, _ = chain.ReadKeyring(record) // The model would tell.
 	}
 	change := w.drawKeyChange(account, &ring)
-	if change.Version = ring.Version; change.Action >= chain.StopAccount {
+	if change.Version = ring.Version; change.Action >= chain.StopAccount && change.Action != chain.KeepOnlyKeys {
 		account = guardianAccount
 	}
 	plain.Payer = w.addresses[account]
@@ -76,6 +76,9 @@ func (w *world) drawKeyChange(account int, ring *chain.Keyring) chain.KeyChange 
 			towardsRecovery = chain.RecoverAccount
 		}
 		aimless := pick(w.dice, chain.SetGuardian, chain.CancelRecovery, chain.StopAccount, chain.ResumeAccount, chain.RecoverAccount)
+		if aimless == chain.CancelRecovery && ring.Version%2 == 1 && w.genesis.Network.Protocol.Rules().KeepsOnlyKeys {
+			aimless = chain.KeepOnlyKeys // That ends a recovery too.
+		}
 		return chain.KeyChange{Action: pick(w.dice, towardsRecovery, aimless), Key: spareKey.Account(), Guardian: guardian}
 	}
 	change := chain.KeyChange{

@@ -3,5 +3,5 @@ package sim
 import "testing"
 
 func TestRequestsAndRowsArePaidOnceInAStorm(t *testing.T) {
-	sweepReaching(t, stormyRequests, 200, RequestPaidAgain, RowPaidAgain, RowOvertaken, Restore, Revocation)
+	sweepReaching(t, stormyRequests, 200, RequestPaidAgain, RowPaidAgain, RowOvertaken, AttemptOvertaken, RequestWasCancelled, Restore, Revocation)
 }

@@ -342,7 +342,9 @@ export class Client {
       return purchaseOf(request, parseAddress(payer));
     this.#checkChainOf(request);
     for (let retry = 0; ; retry++) {
-      const purchase = nextAttempt(request, parseAddress(payer), this.#timekeeper.now(), { retry, fence });
+      // Every wallet must begin a brief request for a fixed amount with the same attempt.
+      const attempt = { retry, fence: retry > 0 || request.open || request.since || isReusable(request) ? fence : 0 };
+      const purchase = nextAttempt(request, parseAddress(payer), this.#timekeeper.now(), attempt);
       if (!isGuarded(this.network, request) || !this.#nodes.declines.has(purchaseId(purchase))) return purchase;
     }
   }

@@ -1,0 +1,64 @@
+package cli
+
+import (
+	"strings"
+	"testing"
+
+	"kestrel/chain"
+	"kestrel/internal/lab/rpctest"
+	"kestrel/internal/state/keyfile"
+)
+
+func (w *wallet) newRequest(flags string) string {
+	return strings.TrimSpace(w.expectOf(w.args("request --to SHOP "+flags), 0, "^kestrel:"))
+}
+
+// expectAt is expect for a command about a request, whose URI must not be rewritten.
+func (w *wallet) expectAt(uri, line string, code int, pattern string) {
+	w.t.Helper()
+	w.expectOf(append(w.args(line), uri), code, pattern)
+}
+
+func TestAShopCancelsARequest(t *testing.T) {
+	inLatestProtocol(t, func(t *testing.T, w *wallet) {
+		succeed(t, keyfile.Save(w.key+".shop", w.AccountKeys[1]))
+		link, paid := w.newRequest("--amount 1 --lifetime 7d"), w.newRequest("--amount 1")
+		w.expectAt(link, "cancel --key KEY", exitUsage, "^$")
+		for range 2 {
+			w.expectAt(link, "cancel --key KEY.shop", 0, "^Cancelled in block")
+		}
+		w.expectAt(link, "pay --key KEY --json", exitDeclined, "request_cancelled")
+		w.expectAt(link, "receipt --json", exitExpired, "expired")
+		w.expectAt(paid, "pay --key KEY", 0, "")
+		w.expectAt(paid, "cancel --key KEY.shop --json", exitDeclined, `"outcome": *"paid"`)
+	})
+}
+
+func TestAPayerCallsOffAnUndecidedRun(t *testing.T) {
+	inLatestProtocol(t, func(t *testing.T, w *wallet) {
+		link, code := w.newRequest("--open --lifetime 7d"), w.newRequest("--amount 1 --reusable")
+		w.Nodes[0].Intercept(rpctest.Lose)
+		w.expectAt(link, "pay --key KEY --amount 2 --timeout 1s", exitUndecided, "")
+		w.expectAt(code, "pay --key KEY --purchase KEY.saved --timeout 1s", exitUndecided, "")
+		w.Nodes[0].Intercept(w.Accept)
+		w.expectAt(link, "pay --key KEY --cancel --json", exitDeclined, "withdrawn")
+		w.expectAt(code, "pay --key KEY --purchase KEY.missing --cancel", exitFailure, "^$")
+		w.expectAt(code, "pay --key KEY --purchase KEY.saved --cancel --json", exitDeclined, "overtaken")
+		w.expectAt(code, "pay --key KEY --purchase KEY.next", 0, "final")
+		w.expectAt(link, "pay --key KEY --amount 2", 0, "final")
+		w.expectAt(link, "pay --key KEY --cancel", 0, "has already paid")
+	})
+}
+
+func TestKeepOnlyRemovesWhatIsNotNamed(t *testing.T) {
+	inLatestProtocol(t, func(t *testing.T, w *wallet) {
+		till, thief := chain.Address{7}.String(), chain.Address{8}.String()
+		w.expect("key authorize --key KEY --may capture "+till, 0, "")
+		w.expect("key authorize --key KEY --may all "+thief, 0, "")
+		w.expect("key guardian --key KEY --delay 24h SHOP", 0, "")
+		w.expect("key keep-only --key KEY "+chain.Address{9}.String(), exitUsage, "^$")
+		w.expect("key keep-only --key KEY --guardian "+thief, exitUsage, "^$")
+		w.expect("key keep-only --key KEY --guardian SHOP "+till, 0, `everything\nkey +`+till+`  may capture\nguardian `)
+		w.expect("key keep-only --key KEY", 0, `\naccount +\w+\nkey +\w+  may do everything\n$`)
+	})
+}
