@@ -12,6 +12,8 @@ type recordChanges struct {
 	// list has the latest change for each key, and places finds it.
 	list   []recordChange
 	places placeTable
+	// scarce is a filter of those keys alone, which is far smaller than the layer's: see isScarce.
+	scarce [128]uint64
 	// earliest is no later than any deadline among the records, or 0 if none has one.
 	earliest chain.Expiry
 }
@@ -24,6 +26,7 @@ type recordChange struct {
 // reset empties the changes, and leaves room for as many as there were.
 func (c *recordChanges) reset() {
 	c.places.reset(len(c.list))
+	clear(c.scarce[:])
 	c.data, c.list, c.earliest = c.data[:0], c.list[:0], 0
 }
 
@@ -44,7 +47,9 @@ func (c *recordChanges) set(s stored, hash uint64) {
 	i, known := c.place(s.key(), hash)
 	if !known {
 		i, c.list = len(c.list), append(c.list, recordChange{})
-		c.places.add(uint32(hash), i)
+		if c.places.add(uint32(hash), i); isScarce(s.key()) {
+			filter(c.scarce[:]).add(uint32(hash))
+		}
 	}
 	c.list[i] = recordChange{hash, uint32(len(c.data)), uint32(len(c.data) + len(s))}
 	c.data = append(c.data, s...)
@@ -82,8 +87,9 @@ func (l *Ledger) storedAt(at *Layer, key []byte, hash uint64) stored {
 
 // changeAt returns a key's latest record or tombstone in the layers above the base, or nil.
 func (l *Ledger) changeAt(at *Layer, key []byte, hash uint64) stored {
+	scarce := isScarce(key)
 	for layer := at; layer != l.base; layer = layer.below() {
-		if len(layer.records.list) == 0 || !layer.filter.mayHave(uint32(hash)) {
+		if len(layer.records.list) == 0 || scarce && !filter(layer.records.scarce[:]).mayHave(uint32(hash)) || !layer.filter.mayHave(uint32(hash)) {
 			continue
 		}
 		if i, ok := layer.records.place(key, hash); ok {

@@ -79,4 +79,18 @@ func compareStored(a, b stored) int { return bytes.Compare(a, b) }
 // keyRoom has room for any encoded key.
 type keyRoom [2 + chain.MaxRecordKey]byte
 
-func hashKey(key []byte) uint64 { return maphash.Bytes(seed, key) }
+// hashKey gives the keys of scarce tables only a few of the index's shards, which therefore stay in the caches.
+func hashKey(key []byte) uint64 {
+	const scarceShardBits = 4
+	hash := maphash.Bytes(seed, key)
+	if isScarce(key) {
+		hash >>= shardBits - scarceShardBits
+	}
+	return hash
+}
+
+// isScarce reports whether a key is one that nearly every sale looks up, and hardly any finds.
+func isScarce(key []byte) bool {
+	table := chain.Table(key[1])
+	return table == chain.FencesTable || table == chain.CancelsTable
+}
