@@ -10,7 +10,8 @@ import { vectors } from "./vectors.js";
 
 test("fences, cancellations and kept keys are encoded as the vectors have them", () => {
   const chain_id = vectors.genesis.chain_id;
-  for (const { purchase, id, request, attempt, capture, release, cancels, fence_key, cancel_key } of vectors.version_5.fences) {
+  for (const { purchase, id, request, attempt, capture, release, cancels, fence_key, cancel_key } of vectors.version_5
+    .fences) {
     const { details, ...plain } = { chain_id, ...purchase };
     const made = request
       ? purchaseOf(request, purchase.payer, attempt)
