@@ -453,13 +453,15 @@ export class Client {
    * It throws a RequestPaidError if somebody was quicker, or a RequestExpiredError if there is nothing left to cancel.
    */
   async cancelRequest(key: Signer, request: PaymentRequest, options: LevelOptions = {}): Promise<ProvenReceipt> {
+    checkMembers(options, LEVEL_OPTIONS);
     request = readRequest(request);
     if (!this.#parentOf(request)) this.#checkChainOf(request);
-    return cancelRequest(this, key, request, checkMembers(options, LEVEL_OPTIONS));
+    return cancelRequest(this, key, request, options);
   }
 
   /** Returns the fence that a payer's next attempt at a request should name, for `purchaseFor` and `purchaseOf`. */
   async fenceFor(request: PaymentRequest, payer: string, options: Options = {}): Promise<number> {
+    checkMembers(options, OPTIONS);
     request = readRequest(request);
     return marksRequest(request.salt)
       ? readFence(this, requestFenceKey(request, parseAddress(payer)), options.signal)

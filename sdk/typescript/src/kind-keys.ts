@@ -87,6 +87,7 @@ export function keyChangeOf({ details }: Pick<Terms, "details">): KeyChange | un
   if (has(action, "key")) change.key = fields.hex(20);
   if (has(action, "grant")) change.grant = readGrant(fields);
   const guardian = has(action, "guardian") && readGuardian(fields);
-  if (has(action, "keep")) change.keep = Array.from({ length: fields.number(1) }, () => fields.hex(KEY_TAG_SIZE));
+  const kept = has(action, "keep") ? fields.number(1) : 0;
+  if (kept > 0) change.keep = Array.from({ length: kept }, () => fields.hex(KEY_TAG_SIZE));
   return guardian ? { ...change, guardian } : change;
 }
