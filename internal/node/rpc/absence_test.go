@@ -246,3 +246,13 @@ func TestAHaltedChainProvesWhatItHadClosed(t *testing.T) {
 		})
 	}
 }
+
+func TestAPrivateNodeProvesAbsenceToAStranger(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		m := &market{fixture: startPrivate(t, false).fixture, random: rand.New(rand.NewPCG(3, 0))}
+		m.trade(3)
+		m.outwait()
+		wantForbidden(t, m.conn.Call(t.Context(), api.MethodBalance, api.BalanceParams{Account: m.Address(0)}, nil))
+		m.audit(m.node, always, never)
+	})
+}
