@@ -60,6 +60,7 @@ A thief can give back once more a sale that was refunded before the switch, to i
 A refund of version 4 with the same reference has 222 bytes. At the retail mix's 3%, and with 4,096 tallies in each tree, a validator's checks thus gain 0.26 µs a payment, or 0.59 if every refund has a proof.
 Its sub-blocks gain 24 or 74 bytes a payment, and the read nodes' stream 2 or 3.
 
+Executing, merging and hashing a refund takes 1.8 to 2.1 µs on one core, and a plain payment 0.4 (`BenchmarkRefunds` in package ledger, the best block of each of three runs). That adds 0.05 µs a payment.
 `BenchmarkExecutingRetail` could not tell the two apart on that machine: a partial block of 10,000 payments took 16.8 to 18.7 ms before and 14.8 to 17.7 ms after, in three alternating runs.
 
 An account's records stop growing at 1,428 bytes in its first book. Widened twice, they have about 376 KB.
