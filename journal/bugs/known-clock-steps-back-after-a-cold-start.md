@@ -11,8 +11,8 @@ In the other seeds, a founder with a wrong clock had begun a second chain. It wa
 
 **Fix.** A validator on an empty disk takes no time from its marker.
 
-**Still open** after a failed cold start, for which no fix was built. If the later of two clocks won, one wrong clock could set the time ahead for good. A clock never goes behind the floor that its blocks set, so no expired purchase becomes valid again.
+After a failed cold start, a time [counts as untried](../anchors.md#the-jump-of-chain-time) until it has led to a lock. If the later of two clocks simply won, one wrong clock could set the time ahead for good.
 
 **Cost.** None.
 
-**Test.** `TestAnEmptiedValidatorBringsNoTimeFromItsMarker`. `TestKnownIssueAClockStepsBackToThatOfAFailedColdStart` is expected to fail.
+**Test.** `TestAnEmptiedValidatorBringsNoTimeFromItsMarker` and `TestNoClockStepsBackToThatOfAFailedColdStart`.

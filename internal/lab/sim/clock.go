@@ -32,10 +32,11 @@ func (c *chainClock) mostWrong() bool {
 
 func (c *chainClock) noteWallClocks() { c.misled = c.misled || c.mostWrong() }
 
-// noteLoss allows a cold start, if those who have lost the time are enough to rejoin without any other.
+// noteLoss allows a cold start, if those who have lost the time are enough to rejoin without any other: all but one, or a majority with enough anchors.
 func (c *chainClock) noteLoss() {
-	lost := c.w.count(func(v *validator) bool { return v.freshMarker() == nil || !v.marker.hasTime })
-	if lost > 2*c.w.minority() {
+	hasLost := func(v *validator) bool { return v.freshMarker() == nil || !v.marker.hasTime }
+	lost, withAnchors := c.w.count(hasLost), c.w.count(func(v *validator) bool { return hasLost(v) && v.anchor != nil })
+	if lost > 2*c.w.minority() || lost >= c.w.majority() && withAnchors > c.w.minority() {
 		c.anchored = false
 	}
 }

@@ -125,7 +125,7 @@ func (k *markerKeeper) save(ticket chainlog.Ticket, view consensus.View, steady 
 		marker.renewedAt = now
 	}
 	record := markerRecord{SyncMarker: chainlog.SyncMarker{Boot: k.boot, Ticket: ticket}, Uptime: marker.renewedAt}
-	if view.ClockRunning {
+	if view.ClockTried {
 		record.ChainTime = steady + view.ChainOffset - (now - record.Uptime)
 	}
 	err := marker.write(record)

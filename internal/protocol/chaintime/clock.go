@@ -83,6 +83,8 @@ type Clock struct {
 	Config
 	offset  time.Duration
 	running bool
+	// untried says that the time is that of a cold start which has locked nothing, as far as we know. Another may have replaced it.
+	untried bool
 	// borrowedAt is when we first took the time from peers, or 0.
 	borrowedAt time.Duration
 	updatedAt  time.Duration
@@ -109,7 +111,7 @@ func (c *Clock) Resume(now Time, chainTime time.Time) {
 
 // Start fixes the present estimate as the chain's time. If that is still a guess, this is a cold start,
 // which only a leader may make: two validators' guesses can differ by as much as their wall clocks.
-func (c *Clock) Start() { c.running = true }
+func (c *Clock) Start() { c.untried, c.running = c.untried || c.Guessing(), true }
 
 // Guessing reports whether the time comes from the wall clocks alone, and not from a running clock.
 func (c *Clock) Guessing() bool { return !c.running && c.borrowedAt == 0 }
@@ -128,6 +130,9 @@ func (c *Clock) MayStart(steady, floor time.Duration) bool {
 // Running reports whether the clock has been started, and so no longer follows the wall clocks.
 func (c *Clock) Running() bool { return c.running }
 
+// Tried reports whether the clock is running, at a time that has led to a lock. Only such a time is worth handing on to the next process.
+func (c *Clock) Tried() bool { return c.running && !c.untried }
+
 // At returns the chain time at a steady time.
 func (c *Clock) At(steady time.Duration) time.Time { return time.Unix(0, int64(steady+c.offset)) }
 
@@ -138,8 +143,8 @@ func (c *Clock) SteadyAt(t time.Time) time.Duration { return time.Duration(t.Uni
 type Report struct {
 	// Wall and Chain are the sender's wall clock and chain time when it sent the report.
 	Wall, Chain time.Duration
-	// Running says that Chain is the chain's time, and not a guess.
-	Running bool
+	// Running says that Chain is the chain's time, and not a guess. Untried says that it has led to no lock yet.
+	Running, Untried bool
 	// Floor is the earliest chain time that fits the sender's newest partial block, or 0 if it has none.
 	Floor time.Duration
 	Drift PPM
@@ -147,12 +152,16 @@ type Report struct {
 
 // Report returns what to tell the peers now.
 func (c *Clock) Report(now Time, floor time.Duration) Report {
-	return Report{Wall: now.wall(), Chain: max(now.Steady+c.offset, 0), Running: c.running, Floor: floor, Drift: c.Drift}
+	return Report{Wall: now.wall(), Chain: max(now.Steady+c.offset, 0), Running: c.running, Untried: c.running && c.untried && floor > 0, Floor: floor, Drift: c.Drift}
 }
 
-// Append appends the report.
+// Append appends the report. A floor is a whole number of slots, so its last bit is free for Untried, which earlier builds take for a nanosecond.
 func (r *Report) Append(b []byte) []byte {
-	for _, d := range []time.Duration{r.Wall, r.Chain, r.Floor} {
+	floor := r.Floor
+	if r.Untried {
+		floor |= 1
+	}
+	for _, d := range []time.Duration{r.Wall, r.Chain, floor} {
 		b = binary.BigEndian.AppendUint64(b, uint64(d))
 	}
 	return binary.BigEndian.AppendUint32(chain.AppendBool(b, r.Running), uint32(r.Drift))
@@ -162,6 +171,7 @@ func (r *Report) Append(b []byte) []byte {
 func (r *Report) Read(d *chain.Decoder) {
 	r.Wall, r.Chain, r.Floor = ReadDuration(d), ReadDuration(d), ReadDuration(d)
 	r.Running, r.Drift = d.Bool(), PPM(d.Uint32())
+	r.Untried, r.Floor = r.Floor&1 != 0, r.Floor&^1
 	d.Require(r.Drift <= MaxDrift, "drift out of range")
 }
 
@@ -208,12 +218,26 @@ func (c *Clock) Update(now Time, floor time.Duration, peers []Reading, resuming 
 	if c.least = clamp(c.least, floor-now.Steady, floor+c.MinJump-now.Steady); !resuming && (c.running || c.backed) {
 		c.least = floor - now.Steady // or it would hold up a drift backwards, and keep a liar's floor
 	}
+	overruled := passOverUntried(all, c.Quorum)
 	if !c.running {
 		c.estimate(now, floor, horizon, all)
 	} else if len(all) >= c.Quorum {
 		c.follow(now.Steady-c.updatedAt, all)
+		c.untried = c.untried && resuming && !overruled
 	}
 	c.offset, c.updatedAt = max(c.offset, c.least), now.Steady
+}
+
+// passOverUntried takes the untried times for guesses if any other has led to a lock, and reports that. Those of a majority are about to do so too.
+func passOverUntried(all []Reading, quorum int) bool {
+	untried := slices.DeleteFunc(slices.Clone(all), func(r Reading) bool { return !r.Untried })
+	if len(untried) >= quorum || !slices.ContainsFunc(all, func(r Reading) bool { return r.Running && !r.Untried }) {
+		return false
+	}
+	for i := range all {
+		all[i].Running = all[i].Running && !all[i].Untried
+	}
+	return true
 }
 
 // majorityHorizon returns the latest time that a majority would believe.
@@ -230,14 +254,18 @@ func (c *Clock) majorityHorizon(floor time.Duration, all []Reading) time.Duratio
 // estimate finds the chain's time after a start.
 func (c *Clock) estimate(now Time, floor, horizon time.Duration, all []Reading) {
 	var running []time.Duration
+	untried := true
 	for _, r := range all {
 		if r.Running && r.Chain <= horizon {
-			running = append(running, r.chainOffset())
+			running, untried = append(running, r.chainOffset()), untried && r.Untried
 		}
+	}
+	if len(running) == 0 && c.untried { // whoever chose that time has lost it, and may choose another
+		c.borrowedAt, c.untried = 0, false
 	}
 	switch {
 	case len(running) > 0:
-		c.offset, c.borrowedAt = median(running), cmp.Or(c.borrowedAt, now.Steady)
+		c.offset, c.borrowedAt, c.untried = median(running), cmp.Or(c.borrowedAt, now.Steady), untried
 	case c.borrowedAt == 0 && len(all) >= c.Quorum:
 		c.offset = c.coldStart(now, floor, all)
 	}

@@ -28,7 +28,8 @@ type group struct {
 type host struct {
 	*Clock
 	wallError, steadyError time.Duration
-	absent                 bool
+	// resuming says that it has seen no lock.
+	absent, resuming bool
 }
 
 const readingError = 50 * time.Millisecond
@@ -79,7 +80,7 @@ func (g *group) run(d time.Duration) {
 					readings = append(readings, Reading{peer.Report(g.timeAt(peer), g.floor), g.timeAt(h).Steady + g.bias(from, to), readingError})
 				}
 			}
-			h.Update(g.timeAt(h), g.floor, readings, false)
+			h.Update(g.timeAt(h), g.floor, readings, h.resuming)
 		}
 	}
 }
@@ -217,7 +218,7 @@ func TestOnlyAMajorityCanRaiseTheDrift(t *testing.T) {
 }
 
 func TestAReportSurvivesItsEncoding(t *testing.T) {
-	report := Report{Wall: 1, Chain: 2, Running: true, Floor: 3, Drift: MaxDrift}
+	report := Report{Wall: 1, Chain: 2, Running: true, Untried: true, Floor: 4, Drift: MaxDrift}
 	if got, err := chain.Decode[Report](report.Append(nil)); err != nil || *got != report {
 		t.Errorf("got %+v and %v", got, err)
 	}

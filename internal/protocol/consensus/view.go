@@ -41,9 +41,10 @@ type View struct {
 	Stranded bool
 	// Wait says what keeps the validator from voting.
 	Wait recovery.Wait
-	// ChainOffset leads from the steady clock to chain time. ClockRunning says that it is no longer a guess.
-	ChainOffset  time.Duration
-	ClockRunning bool
+	// ChainOffset leads from the steady clock to chain time. ClockRunning says that it is no longer a guess,
+	// and ClockTried that it has led to a lock, and so may be left to the next process.
+	ChainOffset              time.Duration
+	ClockRunning, ClockTried bool
 	// FreshUntil is when the shown chain becomes stale, unless it grows.
 	FreshUntil time.Duration
 	// AcceptUntil is when the lane starts refusing, unless the chain grows.
@@ -87,7 +88,7 @@ func (c *Core) View() View {
 	proposer, known := c.election.Proposer()
 	view := View{
 		Voting: c.election.CaughtUp() && !c.log.Halted(), DiskStuck: c.log.DiskIsStuck(), Seated: c.seat.held, Stranded: c.stranded(),
-		ChainOffset: time.Duration(c.Clock.At(0).UnixNano()), ClockRunning: c.Clock.Running(), AcceptUntil: c.acceptUntil(),
+		ChainOffset: time.Duration(c.Clock.At(0).UnixNano()), ClockRunning: c.Clock.Running(), ClockTried: c.Clock.Tried(), AcceptUntil: c.acceptUntil(),
 		// A candidate hurries too. One that is elected late cuts at once, and whatever it has left unchecked misses that partial block.
 		Hurry: c.follower.Busy() || known && proposer == c.Self,
 		Idle:  c.health.Idle(), Lapsed: c.log.Lapsed(), Term: c.log.Raft.Term(), Peers: c.health.Alive - 1, Counts: c.Counts,
