@@ -9,6 +9,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/retry"
+	"kestrel/internal/verdict"
 )
 
 // ErrRequestCancelled means that a request's payee has cancelled it before anybody paid. It wraps [ErrRequestExpired], and is proven.
@@ -61,17 +62,24 @@ func (c *Client) cancel(ctx context.Context, key Signer, request chain.Request, 
 		switch decline, declined := errors.AsType[*DeclinedError](err); {
 		case declined && decline.Receipt.Reason == chain.AlreadyPaid:
 			return Receipt{}, errTooLateToCancel
-		case declined && decline.Receipt.Reason == chain.InsufficientFunds:
-			return Receipt{}, fmt.Errorf("the request is still open, because its cancellation was %w: %v has never received money, so pay it any amount first", err, request.Payee)
 		case declined:
-			return Receipt{}, fmt.Errorf("the request is still open, because its cancellation was %w", err)
-		case !errors.Is(err, ErrExpired):
+			return Receipt{}, notCancelled(&decline.Receipt)
+		case verdictOn(err).Why != verdict.Expired:
 			return receipt, err
 		}
 		if err := tries.bearExpiry(); err != nil {
 			return Receipt{}, err
 		}
 	}
+}
+
+// notCancelled keeps a cancellation's decline from passing for a no about the request.
+func notCancelled(decline *Receipt) error {
+	why := decline.Reason.Explain()
+	if decline.Reason == chain.InsufficientFunds {
+		why = fmt.Sprintf("%v has never received money, so pay it any amount first", decline.Payee)
+	}
+	return &UndecidedError{Cause: fmt.Errorf("it was not cancelled: %s", why)}
 }
 
 func (c *Client) checkFences(ctx context.Context) error {

@@ -307,3 +307,64 @@ func TestKeepingOnlySomeKeysRemovesTheOthers(t *testing.T) {
 		equal(t, len(after.Keys) == 2 && after.Keys[1].Key == till && after.Guardian == chain.Guardian{}, true)
 	})
 }
+
+func TestALinkThatCannotBeCancelledIsNotCalledClosed(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f, newShop := startForgetful(t, 1000, rpc.Limits{}), chain.NewKey([32]byte{9, 9})
+		link, err := f.NewRequest(f.ctx, client.Sale{Payee: newShop.Account(), Amount: 10, Lifetime: day})
+		must(t, err)
+		_, err = f.CancelRequest(f.ctx, newShop, link, chain.Final)
+		equal(t, err != nil && !client.SafeToPayAfresh(err) && !errors.Is(err, client.ErrRequestExpired), true)
+		must(t, errorOf(f.payRequest(0, link, 0)))
+		second, err := f.NewRequest(f.ctx, client.Sale{Payee: newShop.Account(), Amount: 10, Lifetime: day})
+		must(t, err)
+		must(t, errorOf(f.CancelRequest(f.ctx, newShop, second, chain.Final)))
+	})
+}
+
+func TestFencesWorkAtPrivateNodesWhichShowNobodyWhoWasDeclinedAtAPrintedCode(t *testing.T) {
+	for name, sale := range errandSales {
+		memnet.Run(t, name, func(t *testing.T) {
+			f := startWithholding(t)
+			f.Client = f.anotherClient()
+			sale.Amount = chaintest.Funds + 1
+			request := f.sell(sale)
+			for range 3 {
+				equal(t, declinedFor(errorOf(f.payRequest(0, request, 0))), chain.InsufficientFunds)
+			}
+			_, err := f.Records(f.ctx, chain.Final, request.FenceKey(f.Address(0)))
+			equal(t, client.IsForbidden(err), sale.Reusable)
+			f.topUp()
+			must(t, errorOf(f.payRequest(0, request, 0)))
+		})
+	}
+}
+
+func TestASuccessorKeepsAHoldsFenceAndCancellingThereOnlyTellsWhatWasKept(t *testing.T) {
+	onDisaster(t, func(t *testing.T, d *disaster) {
+		hold, err := d.Purchase(0, 1, 100).WithSale(chain.Sale{HoldUntil: d.Slot.Second() + 3600})
+		must(t, err)
+		withdrawal, err := d.Purchase(1, 1, 0).WithFencedRelease(d.ID(hold), hold.Payer, chain.Withdrawal)
+		must(t, err)
+		d.chosen.Finalize(hold, withdrawal)
+		d.chosen.Finalize()
+		next := d.Successor(d.chosen.Node)
+		t.Cleanup(next.Close)
+		must(t, d.chosen.Succeed(next.Network.Network))
+		time.Sleep(10 * time.Second)
+		next.Run()
+		time.Sleep(time.Second)
+		c, err := client.Connect(d.ctx, client.Config{DialContext: d.DialContext, ChainID: next.Network.Network.ID, URLs: next.URLs(), ParentURLs: []string{d.chosen.URL}})
+		must(t, err)
+		defer c.Close()
+
+		captured, err := c.Capture(d.ctx, d.AccountKeys[1], nil, client.Capture{Hold: d.ID(hold), All: true}, chain.Final)
+		must(t, err)
+		equal(t, captured.Fence(), chain.FenceOf(d.ID(withdrawal)))
+		must(t, errorOf(c.CancelPayment(d.ctx, d.AccountKeys[0], requestOf(d.kept), chain.Final)))
+		equal(t, errors.Is(errorOf(c.CancelPayment(d.ctx, d.AccountKeys[0], requestOf(d.lost), chain.Final)), client.ErrLost), true)
+		_, wasPaid := errors.AsType[*client.RequestPaidError](errorOf(c.CancelRequest(d.ctx, d.AccountKeys[1], requestOf(d.kept), chain.Final)))
+		equal(t, wasPaid, true)
+		equal(t, errors.Is(errorOf(c.CancelRequest(d.ctx, d.AccountKeys[1], requestOf(d.lost), chain.Final)), client.ErrRequestExpired), true)
+	})
+}
