@@ -13,6 +13,7 @@ import (
 	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/lab/rpctest"
 	"kestrel/internal/node/rpc"
@@ -367,4 +368,21 @@ func TestASuccessorKeepsAHoldsFenceAndCancellingThereOnlyTellsWhatWasKept(t *tes
 		equal(t, wasPaid, true)
 		equal(t, errors.Is(errorOf(c.CancelRequest(d.ctx, d.AccountKeys[1], requestOf(d.lost), chain.Final)), client.ErrRequestExpired), true)
 	})
+}
+
+func TestKnownIssueAKeyWithPayeesCannotReadAPrintedCodesFenceAtPrivateNodes(t *testing.T) {
+	var undecided bool
+	memnet.Test(t, func(t *testing.T) {
+		f, phone := startWithholding(t), chain.NewKey([32]byte{9, 9})
+		f.Client = f.anotherClient()
+		must(t, errorOf(f.AuthorizeKey(f.ctx, f.AccountKeys[0], phone.Account(), chain.Grant{Rights: chain.MayPay, Payees: []chain.Address{cafe}}, chain.Final)))
+		code := f.sell(client.Sale{Amount: chaintest.Funds + 1, Reusable: true})
+		pay := func() error {
+			return errorOf(f.anotherClient().PayRequest(f.ctx, client.OnBehalfOf(f.Address(0), phone), code, client.PayOptions{}))
+		}
+		equal(t, declinedFor(pay()), chain.InsufficientFunds)
+		f.topUp()
+		_, undecided = errors.AsType[*client.UndecidedError](pay())
+	})
+	knownissue.Expect(t, "its next payment is undecided", undecided)
 }

@@ -44,7 +44,7 @@ These are from an AMD EPYC whose 32 cores had a load of 50 to 190, so all times 
 | the same, declined | 3,903 ns | 5,628 ns |
 | `kestrel pay` at a link until it exits with 3, on a devnet of four validators | 22.2 and 23.2 s at 01de7036 | 0.29 s at the median of 30, and 1.07 s at worst |
 
-So a sale pays about 0.4 µs for two look-ups that find nothing: the fence and the cancellation. A fence adds 4 bytes to a payment that has details, and 12 to a capture.
+So a sale pays about 0.4 µs of one core for two look-ups that find nothing: the fence and the cancellation. A fence adds 4 bytes to a payment that has details, and 12 to a capture.
 
 ## Wrong guesses
 
