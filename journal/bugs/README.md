@@ -198,6 +198,7 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [`verify` could not open a read-only snapshot](verify-read-only-snapshot.md)
 - [`verify` left out the last minute in silence](verify-skips-last-minute.md)
 - [A wait for an archive gave a false reason, or none](wait-for-an-archive-gives-a-false-reason.md)
+- [A silent seed held up the backfill](silent-seed-holds-up-the-backfill.md)
 
 ## Strangers
 

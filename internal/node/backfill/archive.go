@@ -157,6 +157,8 @@ type seeds struct {
 	askedAt time.Time
 	// shunned holds for each seed the time until which the others are asked first.
 	shunned []time.Time
+	// responsive holds for each seed whether it began to answer when it was last asked.
+	responsive []bool
 	// unanswered counts the questions since the last answer.
 	unanswered int
 
@@ -181,7 +183,10 @@ func newSeeds(network transport.Net, urls []string, credentials socket.Credentia
 		},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
-	return &seeds{urls: urls, credentials: credentials, client: client, asked: len(urls) - 1, shunned: make([]time.Time, len(urls)), uselessUntil: make([]time.Time, len(urls)+1)}
+	return &seeds{
+		urls: urls, credentials: credentials, client: client, asked: len(urls) - 1,
+		shunned: make([]time.Time, len(urls)), uselessUntil: make([]time.Time, len(urls)+1), responsive: make([]bool, len(urls)),
+	}
 }
 
 func (s *seeds) count() int {
@@ -227,11 +232,13 @@ func (s *seeds) askNext(ctx context.Context, question []byte) (url string, answe
 		answer, _ = postWith(ctx, client, socket.Credentials{}, url, question, answerPatience) // That client shows the token only where it may.
 		return url, answer
 	}
-	url = s.choose(time.Now())
-	answer, _ = s.post(ctx, url, question)
+	s.choose(time.Now())
+	if begun := s.beginHedged(ctx, question); begun != nil {
+		answer, _ = begun.read()
+	}
 	// However true its answers are, a seed that sends them slowly gets no more than its share of our time.
 	s.shunned[s.asked] = time.Now().Add(time.Duration(len(s.urls)) * time.Since(s.askedAt))
-	return url, answer
+	return s.urls[s.asked], answer
 }
 
 // choose returns the next seed that is not shunned, or if all are, the one that is so for the shortest time.
@@ -255,32 +262,6 @@ func (s *seeds) passOver() {
 	} else {
 		s.shunned[s.asked], s.uselessUntil[s.asked] = until, until
 	}
-}
-
-// post gives up on a seed that sends nothing for answerPatience, if there is another to ask, and they have not all just failed.
-func (s *seeds) post(ctx context.Context, url string, body []byte) ([]byte, error) {
-	patience := answerPatience
-	if s.count() == 1 || s.unanswered >= s.count() {
-		patience = transferPatience
-	}
-	return postWith(ctx, s.client, s.credentials, url, body, patience)
-}
-
-func postWith(ctx context.Context, client *http.Client, credentials socket.Credentials, url string, body []byte, patience time.Duration) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, transferPatience)
-	defer cancel()
-	silence := time.AfterFunc(patience, cancel)
-	defer silence.Stop()
-	response, err := send(ctx, client, credentials, url, body)
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	answer, err := io.ReadAll(watchedReader{io.LimitReader(response.Body, maxAnswerSize), func() { silence.Reset(patience) }})
-	if err != nil {
-		return nil, err
-	}
-	return answer, nil
 }
 
 // send returns the response to a request at Path, if that is an answer.

@@ -97,14 +97,33 @@ func TestAFrozenSeedIsSoonGivenUpButNotASlowOne(t *testing.T) {
 			}
 			return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(body)}, nil
 		})
-		for range 2 {
-			began := time.Now()
-			if seed, _ := s.ask(t.Context(), new(want)); time.Since(began) > 2*answerPatience {
-				t.Errorf("%v took %v", seed, time.Since(began))
-			}
+		// One question gives up on both of the first two.
+		began := time.Now()
+		if seed, _ := s.ask(t.Context(), new(want)); time.Since(began) > 2*answerPatience {
+			t.Errorf("%v took %v", seed, time.Since(began))
 		}
 		if _, answer := s.ask(t.Context(), new(want)); len(answer) != 20 {
 			t.Errorf("the slow seed gave %d bytes", len(answer))
+		}
+	})
+}
+
+func TestASilentFirstSeedCostsOnlyItsHeadStart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSeeds(transport.OS{}, []string{"http://silent", "http://sound"}, socket.Credentials{})
+		s.client.Transport = roundTripper(func(r *http.Request) (*http.Response, error) {
+			if r.Host == "silent" {
+				<-r.Context().Done()
+				return nil, r.Context().Err()
+			}
+			return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader("answer"))}, nil
+		})
+		for range 300 {
+			began := time.Now()
+			if seed, answer := s.ask(t.Context(), new(want)); seed != "http://sound" || answer == nil || time.Since(began) > 250*time.Millisecond {
+				t.Fatalf("%v gave %q after %v", seed, answer, time.Since(began))
+			}
+			time.Sleep(time.Second)
 		}
 	})
 }
