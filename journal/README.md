@@ -13,6 +13,7 @@ Bugs have [a journal of their own](bugs/README.md).
 | [old-disks](old-disks.md) | A whole minority of disks may be old. A marker in the host's memory lets most restarts prove that theirs is not. |
 | [first-start](first-start.md) | A chain begins only on an operator's permission, and empty disks never add up to a quorum. |
 | [cold-start](cold-start.md) | Disks that cannot prove themselves go on only if all answer and an operator names the epoch. That replaced the permission, the record and `disk trust`. |
+| [anchors](anchors.md) | A small synced record outside every image proves a disk after a power cut. One table says what a validator may then do. |
 | [restart-consent](restart-consent.md) | A restart by the operators' keys counts only once the validators that it keeps have stopped at its base. |
 | [adopting-a-successor](adopting-a-successor.md) | Clients poll for nothing, stop at a signed end, and go on only when the successor is named. An index counts on through both chains. |
 | [checking-growth](checking-growth.md) | An independent check of growing networks under load: no wrong answer, but a slow minority makes the rest refuse. |

@@ -1,7 +1,7 @@
 # What recovery still cannot do
 
 0.2.0 listed these limits. For each we looked for a refusal or a safer default, and staged it in a test that is expected to fail.
-Each section says which cures were built, and how they failed.
+Each section says which cures were built, and how they failed. [Anchors](anchors.md) have since ended most of them.
 
 ## A successor keeps an overruled vote
 

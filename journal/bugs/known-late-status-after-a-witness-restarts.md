@@ -13,3 +13,5 @@ Real datagrams are keyed by their link's session, so none outlives its receiver'
 It has not been through the sweeps and the planted bugs, so it was not kept. It is the cure to try first.
 
 **Test.** `TestKnownIssueAWitnessThatRestartedBelievesALateStatusOfAnEndedProcess` in `internal/protocol/election`.
+
+**Since then,** [anchors](../anchors.md#what-became-of-the-known-issues) have cured what was left open, and its test asserts the cure under another name.

@@ -24,3 +24,5 @@ The chain also still waits if no validator is left whose process has run since t
 **Cost.** Protocol: the answer to a validator that has yet to rejoin has eight more bytes, so the peers' version is 12.
 
 **Test.** `TestNewcomersThatHaveWaitedSinceBeforeTheirEpochHaveLostNothing` and `TestNewcomersCountAsLostDisks` in `internal/protocol/consensus`.
+
+**Since then,** [anchors](../anchors.md#what-became-of-the-known-issues) have cured what was left open, and its test asserts the cure under another name.

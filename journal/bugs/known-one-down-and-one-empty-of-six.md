@@ -22,3 +22,5 @@ With two absent, these histories of six validators look alike to 0, 3, 4 and 5. 
 2. A backup of 3 is taken. Then 0 moves to another host, and finalizes a payment with 1, 2 and 3. It comes back to its first host within 15 s, and 3 is restored.
 
 In the second only two disks are old, and going on undoes the payment. So they must wait in the first too: `TestKnownIssueHalfOfTheValidatorsWaitIfOneOfThemHasRestarted`.
+
+**Since then,** [anchors](../anchors.md#what-became-of-the-known-issues) have cured what was left open, and its test asserts the cure under another name.

@@ -18,3 +18,5 @@ The far end could be a witness if the middle passed on its statuses and receipts
 **Also seen.** Killing two of five and cutting such a link at the same moment once gave verdicts of 1.6 s. Two more runs gave 1.4 and 1.0 s.
 
 **Test.** `TestKnownIssueAValidatorThatRestartsBehindACutLinkCannotRejoin` in `internal/protocol/consensus`, which is expected to fail.
+
+**Since then,** [anchors](../anchors.md#what-became-of-the-known-issues) have cured what was left open, and its test asserts the cure under another name.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestKnownIssueASecondChainsPaymentExecutesInTheFirst` is expected to fail.
+
+**Since then,** [anchors](../anchors.md#what-became-of-the-known-issues) have cured what was left open, and its test asserts the cure under another name.

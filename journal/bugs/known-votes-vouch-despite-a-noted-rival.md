@@ -13,3 +13,5 @@ Two of the 24 seeds of `storm-seals` in `TestSealsHoldInStormsAndForks` then fai
 A validator could withhold its votes instead, but after a snapshot it [cannot tell a rival from its own chain](snapshot-hides-a-noted-rival.md), so finality would wait for old hashes.
 
 **Test.** `TestKnownIssueVotesVouchForAHostAlthoughTheirValidatorHasNotedARival` in `internal/protocol/seal`.
+
+**Since then,** [anchors](../anchors.md#what-became-of-the-known-issues) have cured what was left open, and its test asserts the cure under another name.

@@ -22,3 +22,5 @@ The seed has since come to tell another story, and passes. The wait itself has n
 
 **Test.** `TestAnOldDisksGuessCostsNoProofThatOthersVouchFor` in `internal/protocol/consensus`. `TestAWitnessThatRebootedStillTellsOfAStandInThatItNeverSawVote` guards the case in which the guess is right.
 `TestKnownIssueAValidatorThatCaughtUpByHistoryMustRejoinInTheNextEpoch` and `TestKnownIssueAnOldDisksGuessCostsAProofIfTooFewVouchForIt` show the two waits.
+
+**Since then,** [anchors](../anchors.md#what-became-of-the-known-issues) have cured what was left open, and its test asserts the cure under another name.

@@ -11,3 +11,5 @@
 **Still open,** since that was taken back. Sealing resumes when the dead validator returns.
 
 **Test.** `TestKnownIssueARestartedNewcomerBesideADeadValidatorPausesSealing`.
+
+**Since then,** [anchors](../anchors.md#what-became-of-the-known-issues) have cured what was left open, and its test asserts the cure under another name.

@@ -7,6 +7,7 @@ import (
 
 	"kestrel/chain"
 	"kestrel/internal/protocol/chainlog"
+	"kestrel/internal/protocol/raftlog"
 	"kestrel/internal/protocol/recovery"
 	"kestrel/internal/protocol/signstate"
 	"kestrel/internal/state/store"
@@ -252,19 +253,18 @@ func TestVotesDoNotStandInForANote(t *testing.T) {
 // A fence that a validator finds behind a cut link rests on this.
 func TestNoValidatorCampaignsFarBeyondItsSyncedRound(t *testing.T) {
 	t.Parallel()
-	c := anchoredCluster(t, 5)
-	for _, n := range c.nodes {
-		n.diskHangs, c.lose = true, func(p packet) bool {
-			message, _, _ := Decode(n.Network, p.from, p.data)
-			if m, ok := message.(*chainlog.RaftMessage); ok && p.from == n.Self {
-				c.expect(m.Term.Round() <= n.log.Durable().Term.Round()+2, "it speaks in round %d, and has synced %d", m.Term.Round(), n.log.Durable().Term.Round())
-			}
-			return false
-		}
-		c.run(3 * time.Second)
-		n.diskHangs = false
-		c.expectProgress()
-	}
+	c := anchoredCluster(t, 4)
+	l := c.corruptProposer(1)
+	victim, whole := l.honest[0], l.draft()
+	l.dead, victim.diskHangs = true, true
+	whole.Term, whole.Index = (whole.Term.Round() + 4).Term(l.Self), whole.Index+1
+	whole.Closes, whole.Next = true, victim.Self
+	l.tellAppend(l.honest[:1], victim.log.Raft.Last(), raftlog.Entry{Term: whole.Term}, l.entry(whole))
+	c.run(10 * tick)
+	c.expect(victim.log.Raft.Term() == whole.Term, "it is in round %d, and has synced %d", victim.log.Raft.Term().Round(), victim.log.Durable().Term.Round())
+	victim.diskHangs = false
+	c.step()
+	c.expect(victim.log.Raft.Campaigning(), "it does not campaign once it has synced")
 }
 
 func TestAnEarlierBuildIsToldOfNoAnchor(t *testing.T) {
