@@ -31,7 +31,7 @@ test("with a node down, the README's wallet does not keep a declined link", { ti
   const [first] = await scan({ reference: "the link", lifetimeMs: 86_400_000 });
   await kestrel.pay(rich, kestrel.prepare({ payer: rich.address, payee: key.address, amount: 100n }));
   assert.deepEqual((await scan({ reference: "coffee" })).slice(0, 2), ["paid", "coffee"]);
-  assert.match(first!, /^declined/);
+  assert.match(first!, /^not paid/);
 
   await scan({ amount: undefined, open: true, reusable: true }); // This wallet has no amount to give.
   assert.deepEqual((await scan({ reference: "tea" })).slice(0, 2), ["paid", "tea"]);
