@@ -42,7 +42,7 @@ These are from an AMD EPYC whose 32 cores had a load of 50 to 190, so all times 
 | `BenchmarkExecutingRetail`, four cores, 10,000 payments | 21.2, 20.7 and 15.9 ms | 24.3, 22.5 and 17.7 ms |
 | `BenchmarkExecuteFences`, a link that is paid, without and with a named fence, median of 4 | 3,958 ns | 3,984 ns |
 | the same, declined | 3,903 ns | 5,628 ns |
-| `kestrel pay` at a link until it exits with 3, on a devnet of four validators | 22.2 and 23.2 s at 01de7036 | 0.29 s at the median of 30, and 1.07 s at worst |
+| `kestrel pay` at a link until it exits with 3, on a devnet of four validators | 22.2 and 23.2 s at 01de7036 | in two runs of 30: 0.29 and 0.33 s at the median, 1.07 and 0.60 s at worst |
 
 So a sale pays about 0.4 µs of one core for two look-ups that find nothing: the fence and the cancellation. A fence adds 4 bytes to a payment that has details, and 12 to a capture.
 
