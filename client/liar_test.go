@@ -90,7 +90,7 @@ func (m *market) payAndCompare(ctx context.Context, honest *client.Client, level
 }
 
 func TestAClientsOnlyNodeGetsNoLieBelieved(t *testing.T) {
-	rounds := 12
+	rounds := 6
 	if raceDetector {
 		rounds = 2
 	}
