@@ -168,6 +168,8 @@ func (s *actSubmitCommand) Run(ctx context.Context, out io.Writer) error {
 		return describeRival(superseded, file.Network.Currency)
 	case client.SafeToDraftAfresh(err):
 		return exitError{fmt.Errorf("%w\nIt is safe to draft another act in its place, if you have not done so already", err), exitExpired}
+	case errors.Is(err, client.ErrUnproven):
+		return exitError{fmt.Errorf("%w\nThe act may have taken effect: submit the same file again, with a second --node", err), exitUndecided}
 	case refused && refusal.Code == api.CodePruned:
 		return exitError{fmt.Errorf("%w\nThe act may have taken effect: submit the same file to a validator or an archive that has that history", err), exitUndecided}
 	case errors.Is(err, chain.ErrActVersionUsed), client.IsForbidden(err):
