@@ -450,7 +450,7 @@ func TestTheIDsOfManyEarlierRowsAreNotWorthAProofEach(t *testing.T) {
 func TestKnownIssueAClientsOnlyNodeCanMisleadADryRun(t *testing.T) {
 	misled := false
 	memnet.Test(t, func(t *testing.T) {
-		f, payout := startForgetful(t, 1000, rpc.Limits{}), client.Payout{ID: "May 2000-01", Rows: payroll().Rows[:1]}
+		f, payout := startForgetful(t, 1000, rpc.Limits{}), client.Payout{ID: dated("May"), Rows: payroll().Rows[:1]}
 		_, err := f.payOut(payout)
 		must(t, err)
 		f.connectTo(f.altering(api.MethodRecords, func(result any) any {
@@ -468,7 +468,7 @@ func TestARowThatANodeDeniesIsNotCalledUnpaid(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		f := startForgetful(t, 1000, rpc.Limits{})
 		f.Nodes[0].Intercept(func(_ *chain.Payment, r reply) { r(api.Acceptance{}, api.Deny(chain.KeyUnknown)) })
-		results, err := f.PayOut(f.ctx, f.AccountKeys[0], client.Payout{ID: "May 2000-01", Rows: payroll().Rows[:1]})
+		results, err := f.PayOut(f.ctx, f.AccountKeys[0], client.Payout{ID: dated("May"), Rows: payroll().Rows[:1]})
 		equal(t, errors.Is(err, chain.KeyUnknown), true)
 		equal(t, results[0].State, client.RowUndecided)
 	})
