@@ -22,6 +22,8 @@ type IndexAsOf struct {
 	// Sealed and SealedTime are those of the latest block whose seal the index has verified. At that level, Final and FinalTime repeat them.
 	Sealed     uint64    `json:"sealed,omitzero"`
 	SealedTime Timestamp `json:"sealed_time,omitzero"`
+	// SealsBehind is set at the level sealed when final payments have waited over two seconds for a seal. The answer lacks those.
+	SealsBehind bool `json:"seals_behind,omitzero"`
 	// BehindMS is how long ago a current node had nothing more than the index has now. It is nil if that is unknown.
 	BehindMS *int64 `json:"behind_ms"`
 	// Stale is set when the index may be more than two seconds behind. It then shows nothing provisional.

@@ -180,6 +180,9 @@ func (h *historyCommand) noneFound(asOf api.IndexAsOf) error {
 	if asOf.Stale {
 		return exitError{errors.New(text + "; it is behind the chain"), exitStale}
 	}
+	if asOf.SealsBehind {
+		return exitError{errors.New(text + "; later payments have no seal yet"), exitStale}
+	}
 	return errors.New(text)
 }
 
@@ -236,6 +239,9 @@ func describeAsOf(asOf api.IndexAsOf) string {
 	text := fmt.Sprintf("As of block %d, at %s UTC.", asOf.Block, asOf.Time.Time().Format(time.DateTime))
 	if asOf.Stale {
 		text += " The index is behind the chain, so later payments may be missing."
+	}
+	if asOf.SealsBehind {
+		text += " The latest payments are left out, because the index has no seal for them: the problem in its status says why."
 	}
 	if asOf.Since != 0 {
 		text += fmt.Sprintf(" The index holds nothing before %s UTC.", asOf.Since.Time().Format(time.DateTime))

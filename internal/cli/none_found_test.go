@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
@@ -15,5 +16,12 @@ func TestAHistoryDeniesNoMoreThanItHasSearched(t *testing.T) {
 			t.Errorf("with filter %d: %v", i, err)
 		}
 		*filter = ""
+	}
+}
+
+func TestAHistoryDeniesNothingThatWaitsForASeal(t *testing.T) {
+	h, asOf := historyCommand{Reference: new("invoice-17")}, api.IndexAsOf{SealsBehind: true}
+	if exit, _ := errors.AsType[exitError](h.noneFound(asOf)); exit.code != exitStale || !strings.Contains(describeAsOf(asOf), "no seal") {
+		t.Errorf("it exits with %d, and says %q", exit.code, describeAsOf(asOf))
 	}
 }

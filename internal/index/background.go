@@ -53,6 +53,13 @@ func (f *taskFailures) note(name string, err error) (isNew bool) {
 	return isNew
 }
 
+// report notes a task's outcome, and logs the first of its failures.
+func (f *taskFailures) report(name string, err error, log *slog.Logger) {
+	if f.note(name, err) {
+		log.Warn("cannot "+name, "error", describe(err))
+	}
+}
+
 // repeat runs a task until the context ends. It pauses whenever nothing is waiting, and gives each step a timeout.
 func (t task) repeat(ctx context.Context, pause, timeout time.Duration, failures *taskFailures, log *slog.Logger) {
 	succeededAt := time.Now()
@@ -66,9 +73,7 @@ func (t task) repeat(ctx context.Context, pause, timeout time.Duration, failures
 		} else if ctx.Err() != nil || time.Since(succeededAt) < failingAfter {
 			continue
 		}
-		if failures.note(t.name, err) {
-			log.Warn("cannot "+t.name, "error", describe(err))
-		}
+		failures.report(t.name, err, log)
 	}
 }
 

@@ -231,7 +231,9 @@ func (f *follower) follow(ctx context.Context, nodes *client.Client) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return f.write(ctx, writer, events) })
 	seals := make(sealWatch, 1)
-	group.Go(func() error { return seals.run(ctx, nodes, f.db.UnsealedUpTo, events) })
+	group.Go(func() error {
+		return seals.run(ctx, nodes, f.db.UnsealedUpTo, events, func(err error) { f.failures.report("verify the latest seal", err, f.config.Log) })
+	})
 	group.Go(func() error {
 		known := nodes.Network() // before the event was judged
 		silences := f.freshness.endedSilences()

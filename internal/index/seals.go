@@ -46,15 +46,19 @@ func (w sealWatch) pass(ctx context.Context, event api.Event, events chan<- api.
 	return nil
 }
 
-// run adds an event for each seal. If the stream is of a fork's other side, it adds none.
-func (w sealWatch) run(ctx context.Context, nodes sealSource, stored lookBack, events chan<- api.Event) error {
+// run adds an event for each seal. If the stream is of a fork's other side, it adds none. It reports why each block has no seal, or nil.
+func (w sealWatch) run(ctx context.Context, nodes sealSource, stored lookBack, events chan<- api.Event, report func(error)) error {
 	for {
 		select {
 		case final := <-w:
 			if !nodes.Network().Protocol.Rules().Seals {
 				continue
 			}
-			sealed, ok := final, isSealed(ctx, nodes, final)
+			failure := awaitSeal(ctx, nodes, final)
+			if ctx.Err() == nil {
+				report(failure)
+			}
+			sealed, ok := final, failure == nil
 			if !ok {
 				sealed, ok = sealedBefore(ctx, nodes, stored, final)
 			}
@@ -71,11 +75,11 @@ func (w sealWatch) run(ctx context.Context, nodes sealSource, stored lookBack, e
 	}
 }
 
-func isSealed(ctx context.Context, nodes sealSource, at chain.Position) bool {
+func awaitSeal(ctx context.Context, nodes sealSource, at chain.Position) error {
 	ctx, cancel := context.WithTimeout(ctx, sealPatience)
 	defer cancel()
 	_, err := nodes.AwaitSeal(ctx, at)
-	return err == nil
+	return err
 }
 
 // sealedBefore finds the last seal before a pause, which the stream may have passed unasked. A node's status only says where to look.
@@ -87,5 +91,5 @@ func sealedBefore(ctx context.Context, nodes sealSource, stored lookBack, final 
 		return chain.Position{}, false
 	}
 	at, found := stored(ctx, min(status.Sealed.Seq, final.Seq))
-	return at, found && at != final && isSealed(ctx, nodes, at)
+	return at, found && at != final && awaitSeal(ctx, nodes, at) == nil
 }

@@ -37,7 +37,7 @@ func storesAll(_ context.Context, seq uint64) (chain.Position, bool) {
 func TestANodesStatusAloneSealsNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		watch, events := make(sealWatch, 1), make(chan api.Event)
-		go func() { _ = watch.run(t.Context(), sealsFrom(9), storesAll, events) }()
+		go func() { _ = watch.run(t.Context(), sealsFrom(9), storesAll, events, func(error) {}) }()
 		watch <- chain.Position{Seq: 2}
 		select {
 		case event := <-events:
@@ -50,7 +50,7 @@ func TestANodesStatusAloneSealsNothing(t *testing.T) {
 func TestASealThatNobodyCanProveDoesNotHoldUpLaterOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		watch, events := make(sealWatch, 1), make(chan api.Event)
-		go func() { _ = watch.run(t.Context(), sealsFrom(2), storesAll, events) }()
+		go func() { _ = watch.run(t.Context(), sealsFrom(2), storesAll, events, func(error) {}) }()
 		watch <- chain.Position{Seq: 1}
 		watch <- chain.Position{Seq: 2}
 		select {

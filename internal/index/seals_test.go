@@ -3,6 +3,7 @@ package index_test
 import (
 	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -169,4 +170,27 @@ func TestAnIndexThatCatchesUpWhileSealingIsPausedGetsTheLastSeal(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAnIndexSaysThatItsSealsAreBehindAndWhy(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := newFixture(t, "sqlite", memnet.New())
+		s, _ := f.owingASealedPayment()
+		expect := func(behind bool) {
+			t.Helper()
+			s.awaitStatus("its problem", func(status api.IndexStatus) bool { return strings.Contains(status.Problem, "not sealed") == behind })
+			sealed, final := get[api.PaymentPage](s, "/v1/payments?level=sealed"), get[api.PaymentPage](s, "/v1/payments?level=final")
+			if sealed.AsOf.SealsBehind != behind || final.AsOf.SealsBehind {
+				t.Errorf("want %v at the level sealed alone, and have %+v and %+v", behind, sealed.AsOf, final.AsOf)
+			}
+		}
+		expect(false)
+		f.Slot += 10
+		last := chain.Attestation{Stage: chain.StageSeal, Header: f.node.Finalize(f.Purchase(0, 1, 2)).Header}
+		expect(true)
+		last.Header = f.node.Finalize().Header
+		must(0, f.node.Seals().Keep(f.node.Attest(last, f.node.Network().Supermajority())))
+		s.awaitStatus("the seal", func(status api.IndexStatus) bool { return status.AsOf.Sealed == last.Header.Seq })
+		expect(false)
+	})
 }

@@ -139,15 +139,20 @@ func shownLevel(health Health, asked chain.Level) chain.Level {
 	return asked
 }
 
+// usualSealDelay is how far the last seal may lag the last final block, before an answer says so.
+const usualSealDelay = 2 * time.Second
+
 func newSnapshot(v *database.View, health Health, asked chain.Level) *snapshot {
+	var sealsBehind bool
 	if asked == chain.Sealed {
+		sealsBehind = v.Final > v.Reached(chain.Sealed) && v.FinalTime.Time().Sub(v.SealedTime.Time()) > usualSealDelay
 		v.OnlySealed()
 	}
 	level, origin, head := shownLevel(health, asked), v.Origin(), v.Head
 	head.Seq, head.Block = v.OwnSeq(head.Seq), head.Block-origin.Block
 	return &snapshot{View: v, level: level, visible: v.AtLevel(level), health: health, asOf: api.IndexAsOf{
 		Position: head, Time: v.Time, Locked: v.OwnSeq(v.Locked), Final: v.OwnSeq(v.Final), FinalTime: v.FinalTime, Since: v.Since,
-		Sealed: v.OwnSeq(v.Reached(chain.Sealed)), SealedTime: v.SealedTime, BehindMS: health.BehindMS, Stale: health.Stale,
+		Sealed: v.OwnSeq(v.Reached(chain.Sealed)), SealedTime: v.SealedTime, SealsBehind: sealsBehind, BehindMS: health.BehindMS, Stale: health.Stale,
 	}}
 }
 

@@ -12,6 +12,8 @@ export interface IndexAsOf extends Position {
   sealed?: number;
   /** The index holds every payment up to this time, as final. */
   final_time?: number;
+  /** Set at the level sealed when final payments have waited over two seconds for a seal. The answer lacks those. */
+  seals_behind?: true;
   behind_ms: number | null;
   /** The index may be more than two seconds behind. It then shows nothing provisional. */
   stale: boolean;
