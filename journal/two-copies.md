@@ -17,10 +17,11 @@ The price is that a network with one plain archive, or none, stops pruning when 
 
 ## Counting
 
-An archive's answer now ends with a random name and its number of copies. The name keeps an archive with two URLs from counting twice, and a balancer from mixing two archives' answers.
+An archive's answer now ends with a name, which is random unless it has a bucket. That keeps an archive with two URLs from counting twice, and a balancer from mixing two archives' answers.
 That took a new kind of question, since the previous release refuses a longer answer. Its archives do not know the question, and count for nothing. Asking them the old one too would have doubled the wait for an archive that hangs.
 
-An archive with a bucket counts twice, because it vouches only for what it has read back from there. That is generous: once it has evicted a volume, the store's own redundancy is all that is left. `prune-copies = 4` waits for two such archives.
+At first an archive with a bucket counted twice. That was wrong: the settings in `deploy/` keep 100 GB on its disk, which at full load is about an hour, and prune after a day. So while one archive was down, the validators left one copy.
+Counting the disk only until its first eviction would gain nothing, since the validators' disks are as small until then. So an archive counts once, and is named by its bucket's URL, because archives in one bucket share their objects.
 
 Each archive is now asked from the same seq, and all at once. Before, each went on from where the last had stopped, which is right only for one copy. A further round does that where one archive has a hole.
 

@@ -50,7 +50,7 @@ func (c *readerCommand) Run(ctx context.Context) error {
 		s.Bucket = bucket
 		return reader.Run(ctx, reader.Config{
 			Settings: s, Seeds: c.Seeds, Archive: c.Archive, Advertise: c.url(s.Listener), TLS: trust, Token: token,
-			LocalHistory: int64(c.BucketKeepLocal), SaveEvery: c.BucketSaveEvery,
+			LocalHistory: int64(c.BucketKeepLocal), SaveEvery: c.BucketSaveEvery, BucketURL: c.Bucket,
 		})
 	})
 }

@@ -33,7 +33,7 @@ type validatorCommand struct {
 	RetainBodies time.Duration `default:"0" help:"How long to keep the signed payments, which are three quarters of the history; 0 keeps them as long as their receipts."`
 	Archives     []string      `placeholder:"URL" help:"Archive nodes to ask for history that the other validators lack. Only what they hold is pruned."`
 	// PruneCopies below 2 lets a network with one archive, or none, bound its disks. One damaged disk can then lose history: journal/two-copies.md.
-	PruneCopies uint8  `default:"2" placeholder:"N" help:"Prune only what the archives hold so many copies of; one with a bucket counts twice. With 0 and no archives, prune by age alone (default: ${default})."`
+	PruneCopies uint8  `default:"2" placeholder:"N" help:"Prune only what so many archives hold; those that share a bucket count once. With 0 and no archives, prune by age alone (default: ${default})."`
 	Anchor      string `placeholder:"DIR" help:"The validator's anchor, on a volume that is in no image or backup, and moves with the key. With anchors, a majority goes on by itself after a power cut."`
 	// AllowNoAnchor lets a host with one disk run a new validator. It is off because the chain then waits for an operator after a power cut.
 	// Set it only where no second volume can be had: journal/anchors.md.

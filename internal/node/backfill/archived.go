@@ -18,9 +18,9 @@ import (
 // A validator prunes only what its archives hold enough copies of. It asks at Path, and the seqs are those of a replica.Archived.
 //
 //	want copies = kind ‖ seq of blocks u64 ‖ seq of sub-blocks u64
-//	its answer  = kindWantHeld ‖ each seq moved past what is held ‖ the hash of the partial block before the first seq ‖ the archive's name ‖ u8 copies
+//	its answer  = kindWantHeld ‖ each seq moved past what is held ‖ the hash of the partial block before the first seq ‖ its keeper u64
 //
-// A validator of the previous release asks with kindWantHeld, and gets neither the name nor the copies.
+// A validator of the previous release asks with kindWantHeld, and gets no keeper.
 const kindWantCopies, kindWantHeld = 0xcb, 0xce
 
 const (
@@ -119,7 +119,7 @@ func (b *Backfill) watchArchives(ctx context.Context, archives *seeds) {
 		check := replica.ArchiveCheck{Archived: b.askAll(ctx, archives), LastUnheld: max(unheld, b.Replica.History.LastUnheld()), Awaited: b.awaitedByPeers()}
 		if overdue := b.Replica.History.SetArchived(check); overdue > overdueBlocks && ctx.Err() == nil {
 			warning.Do(func() {
-				b.Log.Warn("not pruning, because the nodes in archives are not known to hold enough copies of those blocks; mend, upgrade or add an archive, or give one a bucket, before the disk is full",
+				b.Log.Warn("not pruning, because the nodes in archives are not known to hold enough copies of those blocks; mend, upgrade or add an archive, with a bucket of its own or none, before the disk is full",
 					"blocks_overdue", overdue, "copies_needed", max(b.Copies, 1), "archives", len(archives.urls))
 			})
 		}

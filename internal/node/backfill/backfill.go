@@ -70,6 +70,8 @@ type Config struct {
 	Mesh    Mesh
 	// Copies is how many copies of a block the Seeds must hold before a validator prunes it. It counts as at least 1.
 	Copies int
+	// BucketURL is that of an archive's bucket, if it has one.
+	BucketURL string
 	// Seeds are URLs of nodes that serve Path, and Credentials are for them.
 	Seeds       []string
 	Credentials socket.Credentials
@@ -102,8 +104,7 @@ type sources interface {
 // A Backfill fetches its own node's missing history, and serves that of others.
 type Backfill struct {
 	Config
-	// name is as in keeper.
-	name    uint64
+	name    keeper
 	sources sources
 	peers   *peers
 	guests  guests
@@ -142,7 +143,7 @@ func New(config Config) *Backfill {
 		Config: config, peers: &peers{replica: config.Replica, mesh: config.Mesh, answers: make(chan []byte, 1)},
 		wants: make([]atomic.Pointer[want], chain.MaxValidators), wanted: make(chan struct{}, 1), requests: make(chan request),
 	}
-	b.name = rand.Uint64()
+	b.name = newKeeper(config.BucketURL)
 	b.rereadings.news, b.rereadings.due = make(chan struct{}, 1), make(chan struct{}, 1)
 	b.syncs.turn, b.readBack = make(chan struct{}, 1), newReadBack(config.Replica)
 	b.peers.asked.Store(rand.Uint32N(uint32(b.peers.count())))

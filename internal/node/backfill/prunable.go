@@ -3,29 +3,33 @@ package backfill
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"encoding/binary"
+	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 
 	"kestrel/chain"
 	"kestrel/internal/state/replica"
 )
 
-// A keeper is an archive, as it describes itself.
-type keeper struct {
-	// name is random, so that an archive which is named by two URLs counts once.
-	name uint64
-	// copies is 2 if it vouches only for what it has read back from a bucket, and otherwise 1.
-	copies uint8
+// A keeper names the place where an archive's history rests, which is one copy. It is 0 if no archive has answered.
+type keeper uint64
+
+// newKeeper names a bucket by its URL, since archives in one bucket share their objects, and their disks keep only the latest.
+// Without one the name is random, so that an archive with two URLs counts once.
+func newKeeper(bucketURL string) keeper {
+	if bucketURL == "" {
+		return keeper(rand.Uint64() | 1)
+	}
+	sum := sha256.Sum256([]byte(strings.TrimRight(bucketURL, "/")))
+	return keeper(binary.BigEndian.Uint64(sum[:]) | 1)
 }
 
 // signHeld ends the answer to a question for copies.
 func (b *Backfill) signHeld(answer []byte) []byte {
-	copies := byte(1)
-	if b.Store.Offloads() {
-		copies++
-	}
-	return append(binary.BigEndian.AppendUint64(answer, b.name), copies)
+	return binary.BigEndian.AppendUint64(answer, uint64(b.name))
 }
 
 // A promise says how far one archive holds the history.
@@ -47,7 +51,7 @@ func (b *Backfill) askAll(ctx context.Context, archives *seeds) replica.Archived
 		from := reached
 		reached.Blocks = max(from.Blocks, copiedUpTo(promises, needed, func(p promise) uint64 { return p.Blocks }))
 		reached.Bodies = max(from.Bodies, copiedUpTo(promises, needed, func(p promise) uint64 { return p.Bodies }))
-		someStopped := slices.ContainsFunc(promises, func(p promise) bool { return p.copies > 0 && (p.Blocks < reached.Blocks || p.Bodies < reached.Bodies) })
+		someStopped := slices.ContainsFunc(promises, func(p promise) bool { return p.keeper != 0 && (p.Blocks < reached.Blocks || p.Bodies < reached.Bodies) })
 		if blocks, bodies := b.Replica.History.HoldsBack(reached); reached == from || !someStopped || !blocks && !bodies {
 			break
 		}
@@ -55,14 +59,11 @@ func (b *Backfill) askAll(ctx context.Context, archives *seeds) replica.Archived
 	return reached
 }
 
-// copiedUpTo returns the highest seq up to which different archives promise so many copies together, or 0.
+// copiedUpTo returns the highest seq up to which so many different keepers hold the history, or 0.
 func copiedUpTo(promises []promise, needed int, seq func(promise) uint64) uint64 {
-	var counted []uint64
+	counted := map[keeper]bool{}
 	for _, p := range slices.SortedFunc(slices.Values(promises), func(a, b promise) int { return cmp.Compare(seq(b), seq(a)) }) {
-		if !slices.Contains(counted, p.name) {
-			counted, needed = append(counted, p.name), needed-int(p.copies)
-		}
-		if needed <= 0 {
+		if counted[p.keeper] = true; p.keeper != 0 && len(counted) >= needed {
 			return seq(p)
 		}
 	}
@@ -106,7 +107,7 @@ func (b *Backfill) askHeld(ctx context.Context, archives *seeds, url string, fro
 	d := chain.NewDecoder(answer)
 	held.Read(d)
 	d.Fill(hash[:])
-	by := keeper{d.Uint64(), min(d.Uint8(), 2)}
+	by := keeper(d.Uint64())
 	if ours, known := b.Replica.FinalHash(held.Blocks - 1); d.Finish() != nil || !known || ours != hash {
 		return promise{} // It may be on another chain.
 	}

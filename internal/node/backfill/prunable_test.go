@@ -25,6 +25,9 @@ func TestAValidatorPrunesOnlyWhatHasEnoughCopies(t *testing.T) {
 		{"whole down", 2, 1},
 		{"whole second", 2, 0},
 		{"whole second", 3, 1},
+		{"bucket", 2, 1},
+		{"bucket bucket-too", 2, 1},
+		{"bucket bucket-too whole", 2, 0},
 		{"whole behind", 2, 11},
 		{"holed whole", 2, 4},
 		{"whole", 1, 0},
@@ -37,7 +40,7 @@ func TestAValidatorPrunesOnlyWhatHasEnoughCopies(t *testing.T) {
 			var running sync.WaitGroup
 			t.Cleanup(running.Wait)
 			seeds := map[string]*Backfill{}
-			for _, names := range [][]string{{"behind"}, {"whole", "second", "holed"}} {
+			for _, names := range [][]string{{"behind"}, {"whole", "second", "holed", "bucket", "bucket-too"}} {
 				w.grow(10)
 				for _, name := range names {
 					archive := w.NewNode(replica.Options{KeepBodies: true})
@@ -46,7 +49,9 @@ func TestAValidatorPrunesOnlyWhatHasEnoughCopies(t *testing.T) {
 						lose(t, archive, 7)
 					}
 					seed := checkedSeed(archive)
-					seeds[name] = seed
+					if seeds[name] = seed; strings.HasPrefix(name, "bucket") {
+						seed.name = newKeeper("https://store/history")
+					}
 					running.Go(func() { seed.serve(t.Context()) })
 				}
 			}

@@ -53,6 +53,8 @@ type archiving struct {
 	bucket *buckettest.Fake
 	// mirror, if not nil, returns a real store to use in its place, which begins with the same objects.
 	mirror func(*buckettest.Fake) bucket.Bucket
+	// copies is how many the next validator needs before it prunes.
+	copies int
 }
 
 type idleHost struct{}
@@ -69,7 +71,7 @@ func newArchiving(t *testing.T) *archiving {
 func (a *archiving) startValidator(options replica.Options, archives ...string) {
 	t, log := a.T, slog.New(slog.DiscardHandler)
 	a.source = a.network.NewNode(options)
-	history, mux := backfill.New(backfill.Config{Store: a.source.Store, Replica: a.source.Reader, Host: idleHost{}, Seeds: archives, Copies: 2, Net: a.net, Log: log}), http.NewServeMux()
+	history, mux := backfill.New(backfill.Config{Store: a.source.Store, Replica: a.source.Reader, Host: idleHost{}, Seeds: archives, Copies: a.copies, Net: a.net, Log: log}), http.NewServeMux()
 	mux.HandleFunc(backfill.Path, func(w http.ResponseWriter, r *http.Request) {
 		const kindWantAhead = 0xcc
 		body, _ := io.ReadAll(r.Body) // The handler refuses what is cut short.

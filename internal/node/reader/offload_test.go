@@ -39,7 +39,11 @@ func newBucketTest(t *testing.T) *bucketTest {
 
 func newBucketTestWith(t *testing.T, validator replica.Options) *bucketTest {
 	a := &archiving{T: t, net: memnet.New(), network: chaintest.NewNetworkIn(chain.LatestProtocol, 3, 2, 1000)}
-	b := &bucketTest{archiving: a, address: a.net.Addresses(1)[0], data: t.TempDir()}
+	return a.withBucket(validator)
+}
+
+func (a *archiving) withBucket(validator replica.Options) *bucketTest {
+	b := &bucketTest{archiving: a, address: a.net.Addresses(1)[0], data: a.TempDir()}
 	a.startValidator(validator, "http://"+b.address)
 	b.first = b.pay()
 	b.startArchive()
@@ -243,4 +247,18 @@ func TestALostDiskComesBackWithTheHistoryOnBothSidesOfAGap(t *testing.T) {
 		b.expectProof(afterGap)
 		check(t, b.stop())
 	})
+}
+
+// The archive's disk keeps only the latest history, so its bucket is the one copy of the rest.
+func TestAnArchiveAndItsBucketAreOneCopy(t *testing.T) {
+	for name, copies := range map[string]int{"one is enough": 1, "two are needed": 2} {
+		memnet.Run(t, name, func(t *testing.T) {
+			a := &archiving{T: t, net: memnet.New(), network: chaintest.NewNetworkIn(chain.LatestProtocol, 3, 2, 1000), copies: copies}
+			b := a.withBucket(replica.Options{CheckpointEvery: 4, KeepBodies: true, Retain: 4, AwaitArchives: true})
+			if b.runAMinute(); (b.source.Tips().Oldest > 1) != (copies == 1) {
+				t.Errorf("a validator that needs %d copies keeps the blocks from %d on", copies, b.source.Tips().Oldest)
+			}
+			check(t, b.stop())
+		})
+	}
 }

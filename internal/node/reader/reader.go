@@ -38,6 +38,8 @@ type Config struct {
 	// With a Bucket, an archive keeps LocalHistory bytes of history on its disk. It saves the rest of its folder there once in SaveEvery.
 	LocalHistory int64
 	SaveEvery    time.Duration
+	// BucketURL names the Bucket, so that validators count the archives that share it as one copy.
+	BucketURL string
 	// Advertise is this node's URL. Without it, no other read node is referred here.
 	Advertise string
 	// TLS, if not nil, replaces the default settings for upstreams with https URLs.
@@ -85,8 +87,8 @@ func Run(ctx context.Context, config Config) error {
 	asWriter := func(call func()) { follower.AsWriter(ctx, call) }
 	history := backfill.Config{
 		Store: d.Store, Replica: d.Replica.Reader, Seeds: config.Seeds, OnlyRepairs: !config.Archive, Net: config.Net, Log: config.Log,
-		Credentials: credentials,
-		Host:        &backfillHost{follower: follower, replica: d.Replica, asWriter: asWriter},
+		Credentials: credentials, BucketURL: config.BucketURL,
+		Host: &backfillHost{follower: follower, replica: d.Replica, asWriter: asWriter},
 		Upstream: func() (string, *http.Client) {
 			url := follower.Health().Upstream
 			return url, follower.ClientFor(url)
