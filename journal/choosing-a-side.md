@@ -32,7 +32,7 @@ A catalog is judged like a node: its database gives its lock, its epochs and its
 With one archive in the bucket, both rounds and the refill share one download. With several, each database is downloaded twice.
 
 `export` cannot know of a bucket that nobody names. Asking every export for `--bucket` or `--no-bucket` was weighed. But with reports from over two thirds of the validators, the bucket can hold no lock that they all lack.
-So it asks only if the reports are too few, and the folder has saved to a bucket or has waited for archives. A plain read node's folder knows neither, and is not asked.
+So it asks only if the reports are too few. At first it also had to find a trace of an archive in the folder. But a read node's has none, nor has that of a validator which keeps everything, and an export from one dropped sealed blocks unasked.
 
 An archive whose lock stands still follows its bucket, through the same `branch.Chooser` as a seed's stream. A refill at each start had been rejected earlier, since it waits for the bucket and gives up a sound folder.
 If two sides go on from its lock and the rule allows both, it follows neither: a seed may only be down for a moment, and a lock cannot be undone.

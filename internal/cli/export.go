@@ -27,7 +27,7 @@ type exportCommand struct {
 	Alone      bool              `required:"" xor:"others" help:"No other node is left."`
 	GivenUp    []string          `placeholder:"URL" help:"The nodes of the other sides of a fork. The export is refused if any of them shows a block that may be sealed, and that this folder lacks."`
 	FewReports bool              `help:"Export although no more than two thirds of the validators are among these nodes. Fewer liars can then hide a sealed block."`
-	NoBucket   bool              `help:"No archive has saved to a bucket, or all are lost. With --few-reports or --alone, a folder that knows of an archive needs this or --bucket."`
+	NoBucket   bool              `help:"No archive has saved to a bucket, or all are lost. --few-reports and --alone need this or --bucket."`
 	appointmentFlags
 	trustFlags
 	bucketFlags
@@ -63,9 +63,9 @@ func (c *exportCommand) Run(ctx context.Context, out io.Writer) (err error) {
 		return err
 	} else if bucket != nil {
 		disk.UseBucket(bucket, parent.Network.ID)
-	} else if (c.Alone || c.FewReports) && !c.NoBucket && (disk.HasSaved() || replica.AwaitedArchives(disk)) {
-		return exitError{errors.New("this folder knows of an archive, whose bucket may hold later blocks than all the nodes that are left\n" +
-			"Nothing was exported. Add that archive's --bucket settings, or --no-bucket if there is none"), exitDeclined}
+	} else if (c.Alone || c.FewReports) && !c.NoBucket { // No folder can tell that no archive has followed the chain.
+		return exitError{errors.New("an archive's bucket may hold later blocks than all the nodes that are left\n" +
+			"Nothing was exported. Add its --bucket settings, or --no-bucket if there is none"), exitDeclined}
 	}
 	folder, err := replica.Open(parent, disk, replica.Options{LazyRoots: true})
 	if err != nil {

@@ -58,7 +58,7 @@ func TestFoldersThatHaveBeenThroughAForkOpenAsTheyWereAndCanBeExported(t *testin
 		}
 		check(disk.Close())
 
-		run(fmt.Sprintf("export ./after-%s --genesis ./genesis --data ./%[1]s --end ./end.act --alone --validators %#x", name, w.Network.Network.Validators[0][:]))
+		run(fmt.Sprintf("export ./after-%s --genesis ./genesis --data ./%[1]s --end ./end.act --alone --no-bucket --validators %#x", name, w.Network.Network.Validators[0][:]))
 		key := filepath.Join(t.TempDir(), "operator.key") // Each copy signs one successor.
 		check(keyfile.Save(key, chain.NewKey([32]byte{2})))
 		run(fmt.Sprintf("act sign ./after-%s/successor.act --key %s --yes", name, key))
@@ -172,18 +172,14 @@ func TestAnExportKeepsTheLaterAndTheSealedBlocksOfItsBucket(t *testing.T) {
 
 func TestAnExportWithFewReportsCannotPassOverABucketUnasked(t *testing.T) {
 	w, dir, network := newWallet(t), t.TempDir(), chaintest.NewNetworkIn(chain.LatestProtocol, 3, 2, 1000)
-	archive, validator := network.NewNodeIn(dir+"/archive", replica.Options{}), network.NewNodeIn(dir+"/validator", replica.Options{AwaitArchives: true})
-	archive.Store.UseBucket(new(buckettest.Fake), network.Network.ID)
-	archive.Finalize()
-	validator.Follow(archive)
-	err := errors.Join(archive.Store.Offloader(1<<30).Save(t.Context(), 1), archive.Store.Close(), validator.Store.Sync(), validator.Store.Close(),
+	reader := network.NewNodeIn(dir+"/reader", replica.Options{})
+	reader.Finalize()
+	err := errors.Join(reader.Store.Sync(), reader.Store.Close(),
 		network.Genesis.Save(dir+"/genesis"), (&actfile.File{Network: network.Network, Act: network.EndProof().Act}).Create(dir+"/end.act"))
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, data := range []string{"archive", "validator"} {
-		export := strings.Fields(fmt.Sprintf("export %s/after-%s --genesis %[1]s/genesis --data %[1]s/%[2]s --end %[1]s/end.act --alone --validators %#[3]x", dir, data, network.Network.Validators[0][:]))
-		w.expectOf(export, exitDeclined, "^$")
-		w.expectOf(append(export, "--no-bucket"), 0, "NAME THE SUCCESSOR")
-	}
+	export := strings.Fields(fmt.Sprintf("export %s/after --genesis %[1]s/genesis --data %[1]s/reader --end %[1]s/end.act --alone --validators %#x", dir, network.Network.Validators[0][:]))
+	w.expectOf(export, exitDeclined, "^$")
+	w.expectOf(append(export, "--no-bucket"), 0, "NAME THE SUCCESSOR")
 }

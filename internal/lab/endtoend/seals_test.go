@@ -208,7 +208,7 @@ func TestKeysThatRunTwiceSealOneHistoryWhichTheSuccessorKeeps(t *testing.T) {
 	}
 	steps := [][2]string{
 		{export(far), "have reported"},
-		{export(far, "--few-reports", "--given-up", strings.Join(near.urls(), ",")), "have pledged block"},
+		{export(far, "--few-reports", "--no-bucket", "--given-up", strings.Join(near.urls(), ",")), "have pledged block"},
 	}
 	far.restartFurthest(ctx) // The last export needs the report of every seat but its own.
 	for _, step := range append(steps, [2]string{export(near, "--given-up", strings.Join(far.urls(), ",")), "NAME THE SUCCESSOR"}) {

@@ -75,13 +75,10 @@ func CheckPurpose(s *store.Store, o Options, confirmed uint64) error {
 	return cmp.Or(s.Err(), err, refuse("blocks", before.retain, now.retain), checkAwaiting(s, o, confirmed))
 }
 
-// AwaitedArchives reports whether the last node to run on a store kept history for archives. Open forgets that.
-func AwaitedArchives(s *store.Store) bool { return s.Has(store.Purpose, awaitsRow) }
-
 // checkAwaiting fails if the options prune by age alone, and the store may hold the only copy of what it has kept for an archive.
 func checkAwaiting(s *store.Store, o Options, confirmed uint64) error {
 	keeps := o.bodiesKept()
-	if keeps == 0 || o.AwaitArchives || confirmed != 0 && !shorter(keeps, confirmed) || !AwaitedArchives(s) {
+	if keeps == 0 || o.AwaitArchives || confirmed != 0 && !shorter(keeps, confirmed) || !s.Has(store.Purpose, awaitsRow) {
 		return nil
 	}
 	return fmt.Errorf("%w: it keeps history until an archive holds it, and without archives these settings would delete all but the last %v. Nothing was changed. "+

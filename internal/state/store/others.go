@@ -20,9 +20,6 @@ import (
 // visitingName is the folder, in a data folder, that has another catalog's database while that is read.
 const visitingName = "visiting"
 
-// HasSaved reports whether the folder has ever been saved to a bucket.
-func (s *Store) HasSaved() bool { return s.HasRows(uploads) }
-
 // VisitOthers opens each folder that is saved in the bucket and may hold history which this one lacks, until visit returns false.
 // Unless earlier is set, it leaves out the earlier states of this folder, and of any that it has visited. Those can only have rows that were damaged since.
 // It belongs to one goroutine, and goes on after an error.

@@ -99,7 +99,7 @@ test("a shop adopts a successor, hears of what is lost, and refunds what is kept
   await programs[0]!.stop("SIGKILL");
 
   const exported = ["--genesis", at("genesis"), "--data", at("data/v3"), "--end", at("end.act"), "--alone"];
-  await kestrel("export", at("next"), ...exported, "--validators", old.network.genesis.validators[3]!);
+  await kestrel("export", at("next"), ...exported, "--no-bucket", "--validators", old.network.genesis.validators[3]!);
   await sign("next/successor.act");
   const node = await freeAddress();
   const folders = ["--genesis", at("next"), "--data", at("data/next"), "--runtime-dir", at("run/next")];
