@@ -203,6 +203,7 @@ func TestALostTableCostsTheOnlyArchiveNoBlockSinceValidatorsKeepThem(t *testing.
 	memnet.Test(t, func(t *testing.T) {
 		a := &archiving{T: t, net: memnet.New(), network: chaintest.NewNetwork(3, 2, 1000)}
 		a.address = a.net.Addresses(1)[0]
+		a.copies = 2
 		a.startValidator(replica.Options{CheckpointEvery: 50, KeepBodies: true, Retain: 150, AwaitArchives: true}, "http://"+a.address)
 		url := a.loseTables(func(*archiving, string) {})
 		if served := a.countServed(url, 150); served != 150 {
