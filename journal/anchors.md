@@ -72,7 +72,10 @@ In `majority-returns.json` all lose power and their unsynced writes, and a bare 
 | 5 of 9, the same | 1,287 ms |
 | 21 of 40 in the simulator, 5,000 a second, without the time to load a ledger | the longest gaps between final blocks were 6.3, 5.9 and 6.0 s, of which 5 s were the outage |
 
-Not measured: 40 real validators, 100,000 a second, and a large ledger with cold caches.
+At 100,000 a second, one simulated run had an outage of 3 s, 21 validators back, and the other 19 back 8 s later. Each could check 225,000 signatures a second. The longest gap between final blocks was 4.3 s.
+But **that run failed its check.** The wallets' retries overloaded the chain until the run ended, 70,829 of its purchases were never paid, and 333 drops had no excuse. The cause of those drops was not traced.
+
+Not measured: 40 real validators, and a large ledger with cold caches.
 
 ## What became of the known issues
 

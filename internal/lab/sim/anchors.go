@@ -17,6 +17,7 @@ const (
 	TornAnchor     Moment = "stop between a disk's sync and its anchor's"
 	LostAnchor     Moment = "lost anchor"
 	Adopted        Moment = "anchor that comes into force after its adoption"
+	BehindCut      Moment = "rejoining through a single peer"
 	RetiredDisk    Moment = "start on a retired disk"
 )
 
@@ -27,16 +28,20 @@ var anchoredStorms = []Weather{
 }
 
 func (p plan) withAnchors(d dice) plan {
-	p.anchorShare, p.anchorTime = 1, pick(d, 0, ms, 10*ms)
+	if p.anchorShare, p.anchorTime = 1, pick(d, 0, ms, 10*ms); p.weather == stormy && p.story == nil && p.spares == 0 && d.chance(0.25) {
+		p.size, p.healAt, p.faultGap = max(p.size, 4), p.healAt+7*time.Second, 1500*ms
+		p.faults = []fault{(*world).restartBehindCut, (*world).restartBehindCut, pick(d, p.faults...)}
+	}
 	return p
 }
 
 // withSomeAnchors loses none in a run with a story, which has its own account of what is lost.
 func (p plan) withSomeAnchors(d dice) plan {
-	p = p.withAnchors(d)
-	if p.anchorShare = 0.6; p.weather == stormy && p.story == nil {
+	if p.weather == stormy && p.story == nil {
 		p.faults = append(p.faults, (*world).replaceAnchor, pick(d, (*world).replaceAnchor, (*world).retire))
 	}
+	p = p.withAnchors(d)
+	p.anchorShare = 0.6
 	return p
 }
 
@@ -59,6 +64,23 @@ func (w *world) replaceAnchor(v *validator, lasts time.Duration) {
 	}
 	w.say("FAULT: %s gets a new anchor", v.name)
 	v.anchor, v.anchorProves = &signstate.State{Stage: signstate.Adopting}, false
+}
+
+// restartBehindCut crashes a validator whose syncs have fallen behind, and leaves it a link to just one peer.
+func (w *world) restartBehindCut(v *validator, lasts time.Duration) {
+	lag, cutFor := min(lasts, 2*time.Second), w.between(5*time.Second, 6*time.Second)
+	if w.committee().size() < 4 || w.now+lag+cutFor > w.healAt {
+		return
+	}
+	w.slowDisk(v, lag)
+	w.after(lag, func() {
+		w.crash(v, w.between(0, 100*ms))
+		pair := w.group(v, 2)
+		w.sever("of "+v.name+", but for one,", cutFor, func(from, to *validator) bool {
+			return (from == v || to == v) && !(slices.Contains(pair, from) && slices.Contains(pair, to))
+		})
+		w.after(cutFor-ms, func() { w.reachIf(BehindCut, v.process != nil && v.process.view.Voting && v.process.view.Peers == 1) })
+	})
 }
 
 // retire is 'kestrel disk retire', although the validator then starts again on that disk.
