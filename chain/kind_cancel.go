@@ -18,7 +18,7 @@ func (r Request) CancelKey() RecordKey {
 
 // A cancellation closes a request that nobody has paid. It carries all the request's terms, so only their payee can make it.
 var cancelKind = Kind{
-	Name: "cancel_request", Code: cancelCode, Right: MayCapture, MaxDetails: 8 + 4 + len(Salt{}) + 4 + 4 + 1 + maxPartsSize,
+	Name: "cancel_request", Code: cancelCode, Right: MayCapture, MaxDetails: 8 + 4 + len(Salt{}) + 4 + 4 + 1 + maxPartsSize + len(Salt{}),
 	WellFormed: func(details string) bool {
 		_, ok := readCancellation(details)
 		return ok
@@ -40,7 +40,7 @@ func (r Request) Cancellation(expiry Expiry, salt Salt) (Purchase, error) {
 	b := append(be.AppendUint32(be.AppendUint64(nil, uint64(r.Amount)), uint32(r.Expiry)), r.Salt[:]...)
 	b = append(be.AppendUint32(be.AppendUint32(b, uint32(r.Since)), r.HoldSeconds), r.openByte())
 	plain := Purchase{Payer: r.Payee, Payee: r.Payee, Reference: r.Reference, Expiry: expiry, Salt: salt}
-	return plain.withDetails(&cancelKind, appendParts(b, r.Parts.List()))
+	return plain.withDetails(&cancelKind, appendNonce(appendParts(b, r.Parts.List()), r.Nonce))
 }
 
 // Cancels undoes [Request.Cancellation], but for the chain's id. It reports false for any other kind of purchase.
@@ -59,7 +59,9 @@ func readCancellation(details string) (r Request, ok bool) {
 	f.fill(r.Salt[:])
 	r.Since, r.HoldSeconds = Expiry(f.uint32()), f.uint32()
 	open := f.uint8()
-	r.Open, r.Parts = open == 1, PartList{f.parts()}
+	if r.Open, r.Parts = open == 1, (PartList{f.parts()}); !f.done() {
+		r.Nonce = f.nonce()
+	}
 	return r, f.done() && open <= 1
 }
 

@@ -22,7 +22,7 @@ var holdKind = Kind{
 	},
 	Allowed: func(r Rules) bool { return r.Holds },
 	Check:   checkHold,
-	CheckIn: checkFenceIn,
+	CheckIn: checkSaleIn,
 	Execute: executeHold,
 	Spending: func(_ View, r *Receipt) []Part {
 		terms := r.saleTerms()

@@ -16,7 +16,7 @@ var saleKind = Kind{
 	},
 	Allowed: func(r Rules) bool { return r.Sales },
 	Check:   func(p *Purchase) error { return cmp.Or(checkPaidParts(p, p.saleTerms().parts), checkAttempt(p)) },
-	CheckIn: checkFenceIn,
+	CheckIn: checkSaleIn,
 	Execute: payOnce,
 	Leg: func(r *Receipt, i int) (Posting, bool) {
 		return r.saleParts().leg(Posting{From: r.Payer, To: r.Payee, Amount: r.Amount}, i)

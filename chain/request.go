@@ -11,7 +11,7 @@ import (
 // A Request is a shop's request to be paid for one order. If its salt [Salt.MarksRequest],
 // the ledger lets it be paid once, whoever pays. Otherwise each payer can pay it once.
 //
-// The shop hands it over as the URI that [Request.String] returns. It holds no secret and is not signed.
+// The shop hands it over as the URI that [Request.String] returns. It is not signed, and whoever has it can learn who paid it.
 type Request struct {
 	ChainID Hash    `json:"chain_id"`
 	Payee   Address `json:"payee"`
@@ -20,6 +20,8 @@ type Request struct {
 	Reference string `json:"reference"`
 	Expiry    Expiry `json:"expiry"`
 	Salt      Salt   `json:"salt"`
+	// Nonce, unless it is zero, is drawn at random, so that nobody can guess the request. It needs version 5 of the protocol.
+	Nonce Salt `json:"nonce,omitzero"`
 
 	// Since is when the request was made, if it outlasts a purchase. Otherwise it is zero.
 	Since Expiry `json:"since,omitzero"`
@@ -66,7 +68,7 @@ func (r Request) IsReusable() bool { return r.Expiry == Never && r.Salt.MarksReq
 // ErrReusable is the error about asking whether a reusable request was paid.
 var ErrReusable = errors.New("a reusable request is never paid or expired: follow the payee's payments, or list them by the reference")
 
-// IsPlain reports whether a plain purchase with the request's own terms pays it.
+// IsPlain reports whether the request has no options, so that [Request.Purchase] pays it.
 func (r Request) IsPlain() bool {
 	return !r.IsLasting() && !r.IsReusable() && !r.Open && r.Parts.IsZero() && r.HoldSeconds == 0
 }
@@ -77,10 +79,11 @@ func (r Request) FirstSlot() Slot { return cmp.Or(r.Since, r.Expiry).FirstSlot()
 // ID names the request by all its terms but the chain. A payment on any other terms pays another request.
 func (r Request) ID() Hash {
 	var buffer [128]byte
+	var nonce Salt
 	b := be.AppendUint64(append(buffer[:0], r.Payee[:]...), uint64(r.Amount))
 	b = append(be.AppendUint32(b, uint32(r.Expiry)), r.Salt[:]...)
 	b = append(be.AppendUint32(be.AppendUint32(b, uint32(r.Since)), r.HoldSeconds), r.openByte())
-	return TagRequest.Sum(appendReference(b, r.Reference), []byte(r.Parts.encoded))
+	return TagRequest.Sum(appendReference(b, r.Reference), []byte(r.Parts.encoded), appendNonce(nonce[:0], r.Nonce))
 }
 
 func (r Request) openByte() byte {
@@ -99,6 +102,8 @@ func (r Request) Check() error {
 		return errors.New("a request's salt must not begin with four zero bytes")
 	case !r.IsPlain() && !r.Salt.MarksRequest():
 		return fmt.Errorf("the salt of a request with these terms must begin with %#x", RequestMark)
+	case r.HasNonce() && (!r.Salt.MarksRequest() || r.IsReusable()):
+		return errors.New("only a request that is paid once can have a nonce")
 	case r.IsLasting() && r.IsReusable():
 		return ErrRequestLifetime
 	case time.Duration(r.HoldSeconds)*time.Second > MaxHold:

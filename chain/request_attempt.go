@@ -33,7 +33,7 @@ func (r Request) Attempt(a Attempt) (Purchase, error) {
 	case r.IsLasting():
 		p.Expiry, terms.since, terms.until = a.Expiry, r.Since, r.Expiry
 	}
-	sale := Sale{Parts: r.Parts.List(), Request: terms.encode(), Fence: a.Fence}
+	sale := Sale{Parts: r.Parts.List(), Request: terms.encode(), Fence: a.Fence, Nonce: r.Nonce}
 	if r.HoldSeconds != 0 {
 		sale.HoldUntil = max(p.Expiry+Expiry(r.HoldSeconds), 1) // Even an overflow must leave it a hold.
 	}
@@ -56,7 +56,7 @@ func (p *Purchase) Request() (r Request, a Attempt, ok bool) {
 	if terms.check(p, &sale) != nil {
 		return Request{}, Attempt{}, false
 	}
-	r.Amount, r.Open, r.Parts = sale.price(p)-terms.extra, terms.open == 1, PartList{sale.parts}
+	r.Amount, r.Open, r.Parts, r.Nonce = sale.price(p)-terms.extra, terms.open == 1, PartList{sale.parts}, sale.nonce
 	if a.Extra, a.Retry, a.Fence = terms.extra, terms.retry, sale.fence; terms.since != 0 {
 		r.Since, r.Expiry, a.Expiry = terms.since, terms.until, p.Expiry
 	}
@@ -101,7 +101,7 @@ func checkAttempt(p *Purchase) error {
 	switch terms, _ := readRequestTerms(sale.request); {
 	case p.Salt.MarksRequest():
 		return terms.check(p, &sale)
-	case sale.request != "":
+	case sale.request != "" || sale.nonce != Salt{}:
 		return fmt.Errorf("the salt of a purchase that names a request must begin with %#x", RequestMark)
 	}
 	return nil

@@ -31,7 +31,9 @@ func (s *sample) markedRequests() []Request {
 	everything.Since, everything.Open, everything.HoldSeconds = plain.Expiry-86400, true, 3600
 	everything.Parts = ListParts(Part{Address{19: 7}, 250_000}, Part{Address{19: 8}, 1})
 	reusable.Expiry = Never
-	return []Request{plain, open, everything, reusable}
+	unguessable, unguessableLink := plain, everything
+	unguessable.Nonce, unguessableLink.Nonce = Salt{0xab, 7: 1}, Salt{7: 2}
+	return []Request{plain, open, everything, reusable, unguessable, unguessableLink}
 }
 
 // invalidRequests returns URIs that each differ in one way from a valid one.
@@ -56,6 +58,13 @@ func (s *sample) invalidRequests() (uris []string) {
 		{"hold=3600", "hold=0"}, {"hold=3600", "hold=2678401"}, {"since=17", "since=16"}, {"since=17", "since=18"}, {"salt=0x6b", "salt=0x6c"},
 	} {
 		uris = append(uris, strings.Replace(versioned, change[0], change[1], 1))
+	}
+	unguessable := s.markedRequests()[4].String()
+	for _, change := range [][2]string{
+		{"v=3&", ""}, {"v=3", "v=2"}, {"v=3", "v=4"}, {"nonce=0xab", "nonce=0xAB"}, {"nonce=0xab", "nonce=0x"}, {"0xab00000000000001", "0x0000000000000000"},
+		{"salt=0x6b", "salt=0x6c"}, {"=1800000010", "=4294967295"},
+	} {
+		uris = append(uris, strings.Replace(unguessable, change[0], change[1], 1))
 	}
 	return append(uris, strings.Replace(valid, "?", "?v=2&", 1), valid+"\n", valid+"00", valid+"&tip=1", valid+"#")
 }

@@ -8,11 +8,11 @@ import (
 	"strings"
 )
 
-// requestVersion is the latest version of the URI.
-const requestVersion = "2"
+// The versions of the URI that brought the options, and the nonce.
+const optionsVersion, nonceVersion = "2", "3"
 
 // String returns the request's URI. The last field has a fixed length, so a URI that was cut short is never taken
-// for another request. It names its version unless the request [Request.IsPlain], which wallets of any age can pay.
+// for another request. It names the first version that has all its fields, unless wallets of any age can pay it.
 func (r Request) String() string {
 	uri := fmt.Appendf(nil, "kestrel:%#x?", r.Payee[:])
 	add := func(present bool, format string, values ...any) {
@@ -20,7 +20,8 @@ func (r Request) String() string {
 			uri = fmt.Appendf(uri, format, values...)
 		}
 	}
-	add(!r.IsPlain(), "v=%s&", requestVersion)
+	add(r.HasNonce(), "v=%s&", nonceVersion)
+	add(!r.HasNonce() && !r.IsPlain(), "v=%s&", optionsVersion)
 	add(true, "amount=%d", uint64(r.Amount))
 	add(r.Open, "&open=1")
 	for _, part := range r.Parts.List() {
@@ -29,19 +30,21 @@ func (r Request) String() string {
 	add(r.HoldSeconds != 0, "&hold=%d", r.HoldSeconds)
 	add(true, "&reference=%s", percentEncode(r.Reference))
 	add(r.IsLasting(), "&since=%d", r.Since)
-	add(true, "&expiry=%d&salt=%v&chain=%v", r.Expiry, r.Salt, r.ChainID)
+	add(true, "&expiry=%d&salt=%v", r.Expiry, r.Salt)
+	add(r.HasNonce(), "&nonce=%v", r.Nonce)
+	add(true, "&chain=%v", r.ChainID)
 	return string(uri)
 }
 
 var (
-	requestURI = regexp.MustCompile(`^kestrel:(\w+)\?(?:v=2&)?amount=(\d+)(&open=1)?((?:&part=\w+:\d+){0,8})(?:&hold=(\d+))?` +
-		`&reference=([^&]*)(?:&since=(\d+))?&expiry=(\d+)&salt=(\w+)&chain=(\w+)$`)
+	requestURI = regexp.MustCompile(`^kestrel:(\w+)\?(?:v=[23]&)?amount=(\d+)(&open=1)?((?:&part=\w+:\d+){0,8})(?:&hold=(\d+))?` +
+		`&reference=([^&]*)(?:&since=(\d+))?&expiry=(\d+)&salt=(\w+)(?:&nonce=(\w+))?&chain=(\w+)$`)
 	versionedURI = regexp.MustCompile(`^kestrel:[^?]*\?v=(\d{1,9})&`)
 )
 
 // ParseRequest reads a request's URI. It accepts only the spelling that [Request.String] gives.
 func ParseRequest(uri string) (Request, error) {
-	if version := versionedURI.FindStringSubmatch(uri); version != nil && version[1] != requestVersion {
+	if version := versionedURI.FindStringSubmatch(uri); version != nil && version[1] != optionsVersion && version[1] != nonceVersion {
 		return Request{}, fmt.Errorf("%w: this is a payment request of version %s, which takes a newer wallet", ErrMalformed, version[1])
 	}
 	fields := requestURI.FindStringSubmatch(uri)
@@ -64,7 +67,8 @@ func ParseRequest(uri string) (Request, error) {
 	r.Parts = ListParts(parts...)
 	_ = parseHex(r.Payee[:], []byte(fields[1]))
 	_ = parseHex(r.Salt[:], []byte(fields[9]))
-	_ = parseHex(r.ChainID[:], []byte(fields[10]))
+	_ = parseHex(r.Nonce[:], []byte(fields[10]))
+	_ = parseHex(r.ChainID[:], []byte(fields[11]))
 	if r.String() != uri {
 		return Request{}, errNoRequest
 	}

@@ -81,6 +81,8 @@ type Rules struct {
 	FencesDeclines bool
 	// CapsRefunds says that the refunds of a payment cannot add up to more than its amount.
 	CapsRefunds bool
+	// RequestNonces says that a request can have a nonce, which its attempts repeat.
+	RequestNonces bool
 	// KeepsOnlyKeys says that one change can revoke all of an account's keys but those that it names.
 	KeepsOnlyKeys bool
 	// DatedPayouts says that a payout begins only near its date, and leaves no record once it has closed.
@@ -153,6 +155,7 @@ func version5(r *Rules) {
 	r.ProvesAbsence = true
 	r.FencesDeclines = true
 	r.CapsRefunds = true
+	r.RequestNonces = true
 	r.KeepsOnlyKeys = true
 	r.DatedPayouts = true
 	r.SettableRecordLimit = true

@@ -18,6 +18,8 @@ type Sale struct {
 	Request string `json:"-"`
 	// Fence, unless it is zero, makes the purchase an attempt that names one. [Request.Attempt] sets it too.
 	Fence Fence `json:"fence,omitzero"`
+	// Nonce is that of the request, if it has one.
+	Nonce Salt `json:"-"`
 }
 
 // The first byte of a sale's details announces the terms that follow it, in this order.
@@ -26,12 +28,13 @@ const (
 	saleHasHold                // the deadline and the price
 	saleHasRequest             // a length, and so many bytes
 	saleHasFence               // 4 bytes
+	saleHasNonce               // 8 bytes
 	saleFlagsEnd
 )
 
 const (
 	maxSaleRequest = 21
-	maxSaleSize    = 1 + maxPartsSize + 4 + 8 + 1 + maxSaleRequest + 4
+	maxSaleSize    = 1 + maxPartsSize + 4 + 8 + 1 + maxSaleRequest + 4 + len(Salt{})
 )
 
 // WithSale returns a plain purchase, whose amount is the whole price, with a sale's terms added.
@@ -58,6 +61,10 @@ func (p Purchase) WithSale(s Sale) (Purchase, error) {
 		data[0] |= saleHasFence
 		data = s.Fence.append(data)
 	}
+	if s.Nonce != (Salt{}) {
+		data[0] |= saleHasNonce
+		data = appendNonce(data, s.Nonce)
+	}
 	if data[0] == 0 {
 		return p, CheckPurchase(&p)
 	}
@@ -82,7 +89,7 @@ func (p Purchase) withDetails(kind *Kind, data []byte) (_ Purchase, err error) {
 // Sale undoes WithSale. It is zero for any other kind of purchase.
 func (p *Purchase) Sale() Sale {
 	terms := p.saleTerms()
-	return Sale{Parts: terms.parts.list(), HoldUntil: terms.holdUntil, Request: terms.request, Fence: terms.fence}
+	return Sale{Parts: terms.parts.list(), HoldUntil: terms.holdUntil, Request: terms.request, Fence: terms.fence, Nonce: terms.nonce}
 }
 
 // Total returns all that the purchase asks to move or to hold: its amount, and the parts that go to others.
@@ -105,6 +112,7 @@ type saleTerms struct {
 	held      Amount
 	request   string
 	fence     Fence
+	nonce     Salt
 }
 
 func (p *Purchase) saleTerms() (terms saleTerms) {
@@ -141,6 +149,9 @@ func readSale(details string) (terms saleTerms, ok bool) {
 	}
 	if flags&saleHasFence != 0 {
 		terms.fence = f.fence()
+	}
+	if flags&saleHasNonce != 0 {
+		terms.nonce = f.nonce()
 	}
 	return terms, f.done() && flags != 0 && flags < saleFlagsEnd
 }

@@ -36,8 +36,6 @@ type Sale struct {
 // NewRequest makes the payment request for one order, and starts its lifetime by [Client.Time]. It can be paid once, by anybody.
 // Every call makes a different request, so save this one with the order before you show it, and
 // make no other for that order until [Index.RequestStatus] or [Client.AwaitRequest] has said that this one expired.
-//
-// Wallets that predate version 3 of the protocol can pay it only if it lasts under a minute and has none of the other options.
 func (c *Client) NewRequest(ctx context.Context, sale Sale) (chain.Request, error) {
 	switch {
 	case sale.Lifetime < 0 || sale.Lifetime > chain.MaxRequestLifetime:
@@ -67,6 +65,9 @@ func (c *Client) NewRequest(ctx context.Context, sale Sale) (chain.Request, erro
 	}
 	if !request.IsPlain() && !c.nodes.checkedProtocol(ctx).Rules().RequestsPaidOnce {
 		return chain.Request{}, fmt.Errorf("the chain runs version %d of the protocol, in which a request has a fixed amount, one payee and a lifetime under %v", c.protocol(), chain.MaxLifetime)
+	}
+	if sale.Reference != "" && !sale.Reusable && c.protocol().Rules().RequestNonces { // A random reference does as well, and so does each use's own salt.
+		request.Nonce = newSalt()
 	}
 	c.nodes.sales.open(request.Salt, min(lifetime, chain.MaxLifetime))
 	return request, nil

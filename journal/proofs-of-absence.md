@@ -49,6 +49,21 @@ Hashing a trie level by level, sixteen nodes at a time, brought a link down from
 
 ## What it gives away
 
-A page lists up to 32 fingerprints, and anybody may ask for any page. So a stranger can test guesses at a request without asking a node, and then ask who paid it. A request's salt has only 40 random bits,
-which is little if its payee, amount and reference can be guessed. Shorter fingerprints would not help, since the few false hits can be tried at a node. Only a keyed hash that clients can verify would,
-and that needs a secret on every node. A purchase's id also needs its payer.
+A page lists up to 32 fingerprints, and anybody may ask for any page. So a stranger can test guesses at a request without asking a node, and then ask who paid it. The mark leaves a request's salt 40 random bits,
+which is little if its payee, amount and reference can be guessed. We first only documented that. The cures below were weighed by argument, and only the last was built.
+
+| option | verdict |
+|---|---|
+| shorter fingerprints | The false hits can be tried at a node, and honest requests would collide long before there are too many of those. |
+| pages only for a caller who names a request on them | Anybody can make up a request that falls on any page. |
+| one fingerprint on a page, of which only the bits up to the first difference show | Each further question shows another bit. Some 25 bits leave few enough guesses to try at a node. |
+| a keyed hash that clients can verify, or commitments with a proof of inequality | These give no test. But they take operations on a curve for every payment on every node, and the first a secret that every read node has. |
+| a shorter mark | It gives 56 bits at most, and ordinary salts would often look marked. |
+| a random suffix on the reference | Shops search and reconcile by the reference. |
+| a nonce only where a node says that it is private | A shop's own node on the loopback is open, on a private network too. |
+| **a nonce of 8 bytes in the request and in its attempts** | Chosen. A request then has 104 random bits, and so has the id of each attempt at it. |
+
+A till's payment becomes a sale with 9 bytes of details. The libraries spare it that if the reference is their own, which has 80 random bits. The loads make no nonces, so no run has timed this at the target's rate.
+
+Other purchases have a salt of 64 bits, and their ids need the payer too. A capture's or a refund's salt has 32, but its id covers that of its hold or payment.
+A link from before the switch keeps its 40 bits, and is in the trie until 14 days after its expiry. Leaving it out would take its proof away.

@@ -186,7 +186,12 @@ func TestTheCommandSaysWhetherARequestIsPaid(t *testing.T) {
 		t.Fatal(err)
 	}
 	s.expectOf(s.args("pay --key KEY.other --json "+uri), exitDeclined, `"reason":"already_paid"`)
-	uri = strings.Replace(uri, "salt=0x6b", "salt=0x01", 1) // Without its mark, as from an older till, each payer can pay it.
+	unmarked, err := chain.ParseRequest(uri)
+	if err != nil {
+		t.Fatal(err)
+	}
+	unmarked.Salt[0], unmarked.Nonce = 1, chain.Salt{} // As from an older till, so each payer can pay it.
+	uri = unmarked.String()
 	sale = decode[payReport](t, s.expectOf(s.args("pay --key KEY --json "+uri), 0, "")).Receipt
 	again := decode[payReport](t, s.expectOf(s.args("pay --key KEY.other --json "+uri), 0, "")).Receipt
 	s.awaitFinal(again.Seq)

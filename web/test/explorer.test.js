@@ -267,7 +267,7 @@ test("a view that arrives late does not interrupt a search", async () => {
 
 test("an older till's request that two accounts paid shows both payments", async () => {
   const uri = execFileSync(process.env.KESTREL, ["request", "--node", devnet.validators[0], "--to", key(1), "--amount", "4"], { encoding: "utf8" })
-    .trim().replace("salt=0x6b", "salt=0x01"); // Without its mark, the ledger does not guard it.
+    .trim().replace("salt=0x6b", "salt=0x01").replace(/v=3&|&nonce=\w+/g, ""); // Without its mark, the ledger does not guard it.
   const paid = await Promise.all([0, 2].map((payer) => kestrel("pay", "--json", "--timeout=2m", "--node", devnet.validators[0], "--key", key(payer), uri)));
   await search(uri);
   await shows("h1", "Paid 2 times");

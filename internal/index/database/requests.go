@@ -15,7 +15,7 @@ import (
 // A request of any other form has its whole id there.
 func requestKey(r *chain.Request) []byte {
 	key := binary.BigEndian.AppendUint32(make([]byte, 0, 12), uint32(r.Expiry))
-	if !r.IsPlain() {
+	if !hasShortKey(r) {
 		id := r.ID()
 		return append(key, id[:]...)
 	}
@@ -25,12 +25,14 @@ func requestKey(r *chain.Request) []byte {
 	return append(key, sum[:8]...)
 }
 
+func hasShortKey(r *chain.Request) bool { return r.IsPlain() && !r.HasNonce() }
+
 // PaymentsOf lists the first payments in the span that paid a request. There can be several only if the ledger does not guard it.
 func (v *View) PaymentsOf(ctx context.Context, request chain.Request, within Span, limit int) ([]api.IndexedPayment, error) {
 	s := &statement{dialect: v.dialect}
 	where := "request_key = " + s.arg(requestKey(&request)) + " AND payee = " + s.arg(request.Payee[:]) + " AND salt = " + s.arg(request.Salt[:]) +
 		" AND reference = " + s.arg(request.Reference)
-	if request.IsPlain() {
+	if hasShortKey(&request) {
 		where += " AND amount = " + s.arg(int64(request.Amount))
 	} else if details := cancellationColumn(&request); details != nil { // A cancellation may have any salt.
 		where += " AND details <> " + s.arg(details)

@@ -38,14 +38,15 @@ func (l *Ledger) passCodesFence(p *chain.Payment, at Context, e *Effect) chain.R
 	return l.passFence(p, codeFencesTable, sha256.Sum256(concat(uint8(52), p.Payee, []byte(p.Reference))), saleOf(p).fence, at, e)
 }
 
-func cancellationOf(p *chain.Payment) (c request, parts []part) {
+func cancellationOf(p *chain.Payment) (c request, parts []part, nonce []byte) {
 	details := []byte(p.Details.Data())
 	size, _ := binary.Decode(details, binary.BigEndian, &c)
-	return c, readParts(chain.NewDecoder(details[size:]))
+	parts = readParts(chain.NewDecoder(details[size:]))
+	return c, parts, details[size+1+28*len(parts):]
 }
 
 func mayCancel(p *chain.Payment) bool {
-	c, _ := cancellationOf(p)
+	c, _, _ := cancellationOf(p)
 	longest := chain.Expiry(60)
 	if c.Since != 0 {
 		longest += 90 * secondsPerDay
@@ -55,8 +56,8 @@ func mayCancel(p *chain.Payment) bool {
 
 // cancelRequest returns the reason for a decline, or zero.
 func (l *Ledger) cancelRequest(p *chain.Payment, at Context, e *Effect) chain.Reason {
-	c, parts := cancellationOf(p)
-	id := c.requestID(p, parts)
+	c, parts, nonce := cancellationOf(p)
+	id := c.requestID(p, parts, nonce)
 	record := chain.Record{Key: cancelsTable.Key(id[:]), Deadline: c.Expiry, Value: concat(p.ID)}
 	if c.Since != 0 {
 		record.Owner = p.Payer

@@ -69,9 +69,9 @@ func (l *Ledger) read(p *chain.Payment, version chain.Protocol, e *Effect) bool 
 	}
 	switch name := p.Details.Kind().Name; name {
 	case "sale":
-		return l.addParts(p, saleOf(p).parts, e) && mayAttempt(p) && version.Rules().Sales && mayName(saleOf(p).fence, version)
+		return l.addParts(p, saleOf(p).parts, e) && mayAttempt(p) && version.Rules().Sales && mayHaveTerms(saleOf(p), version)
 	case "hold":
-		return readHold(p, e) && mayAttempt(p) && version.Rules().Holds && mayName(saleOf(p).fence, version)
+		return readHold(p, e) && mayAttempt(p) && version.Rules().Holds && mayHaveTerms(saleOf(p), version)
 	case "capture", "release":
 		return l.readCapture(p, name == "release", e) && version.Rules().Holds && mayName(captureOf(p).fence, version)
 	case "cancel_request":

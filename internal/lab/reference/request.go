@@ -50,10 +50,15 @@ func attemptOf(p *chain.Payment) (s sale, a attempt, price chain.Amount) {
 func mayAttempt(p *chain.Payment) bool {
 	s, a, price := attemptOf(p)
 	if !marked(p) {
-		return s.request == nil
+		return s.request == nil && s.nonce == nil
 	}
 	inTime := a.Since == 0 || a.Since < a.Until && a.Until-a.Since <= 90*secondsPerDay && a.Since <= p.Expiry && p.Expiry <= a.Until
 	return inTime && (a.Extra == 0 || a.Open == 1) && a.Extra <= price && (s.until == 0 || s.until > p.Expiry)
+}
+
+// mayHaveTerms reports whether a version has all the terms of a sale or a hold.
+func mayHaveTerms(s sale, version chain.Protocol) bool {
+	return mayName(s.fence, version) && (s.nonce == nil || version.Rules().RequestNonces)
 }
 
 // A request holds the terms of one that its purchases do not all share, but for its parts. A cancellation's details begin with them.
@@ -65,12 +70,12 @@ type request struct {
 	Open        uint8
 }
 
-func (r request) requestID(p *chain.Payment, parts []part) [32]byte {
+func (r request) requestID(p *chain.Payment, parts []part, nonce []byte) [32]byte {
 	terms := concat(uint8(48), p.Payee[:], r, uint8(len(p.Reference)), []byte(p.Reference))
 	for _, each := range parts {
 		terms = append(terms, concat(each.payee[:], each.amount)...)
 	}
-	return sha256.Sum256(terms)
+	return sha256.Sum256(append(terms, nonce...))
 }
 
 // paidBefore returns a reason if the request has been paid, or may have been.
@@ -100,7 +105,7 @@ func (l *Ledger) closeRequest(p *chain.Payment, at Context, e *Effect) chain.Rea
 			record.Value = append(record.Value, concat(s.fence)...)
 		}
 	}
-	id := r.requestID(p, s.parts)
+	id := r.requestID(p, s.parts, s.nonce)
 	if reason := l.paidBefore(r, s.parts, id, at); reason != 0 {
 		return reason
 	}

@@ -59,6 +59,7 @@ type sale struct {
 	held    chain.Amount
 	request []byte
 	fence   uint32
+	nonce   []byte
 }
 
 func saleOf(p *chain.Payment) (s sale) {
@@ -75,6 +76,9 @@ func saleOf(p *chain.Payment) (s sale) {
 	}
 	if flags&8 != 0 {
 		s.fence = d.Uint32()
+	}
+	if flags&16 != 0 {
+		s.nonce = d.Take(8)
 	}
 	return s
 }

@@ -19,10 +19,11 @@ func keyOf(seed maphash.Seed, r *chain.Request) key {
 	type terms struct {
 		amount chain.Amount
 		salt   chain.Salt
+		nonce  chain.Salt
 		payee  chain.Address
 		expiry chain.Expiry
 	}
-	return key(maphash.Comparable(seed, terms{r.Amount, r.Salt, r.Payee, r.Expiry}) ^ maphash.String(seed, r.Reference))
+	return key(maphash.Comparable(seed, terms{r.Amount, r.Salt, r.Nonce, r.Payee, r.Expiry}) ^ maphash.String(seed, r.Reference))
 }
 
 // A table finds the paid and declined receipts of one partial block by their key. It takes six bytes for each, and never changes.

@@ -27,6 +27,9 @@ func (m *model) drawAttempt(t *rapid.T, p *chain.Payment) {
 	case "printed":
 		request.Expiry, request.Open, attempt.Extra, attempt.Salt = chain.Never, true, p.Amount, chain.Salt{1, byte(attempt.Retry)}
 	}
+	if !request.IsReusable() {
+		request.Nonce[0] = rapid.SampledFrom([]byte{0, 0, 0, 1}).Draw(t, "nonce")
+	}
 	if rapid.Bool().Draw(t, "by a busy payer") {
 		attempt.Payer = addressOf(rapid.SampledFrom([]int{1, someAccounts}).Draw(t, "payer"))
 	}

@@ -211,6 +211,8 @@ export interface Purchase extends Terms {
 export interface PaymentRequest extends Omit<Purchase, "payer" | "refunds" | "details" | "purchase_id"> {
   /** `JSON.stringify` adds the id, and no call takes terms that do not give it. */
   request_id?: Hex;
+  /** Eight random bytes, so that nobody can guess the request. It needs version 5 of the protocol. */
+  nonce?: Hex;
   /** When it was made, in seconds since 1970, if it outlasts a purchase. */
   since?: number;
   /** The payer may add to the amount, which may then be zero. What is added goes to the payee. */

@@ -32,6 +32,7 @@ export interface Sale {
 export const REQUEST_LIFETIME_MS = 50_000;
 /** The first version of the protocol in which a request is paid once. */
 const PAID_ONCE_SINCE = 3;
+const NONCES_SINCE = 5;
 
 /** Whether the ledger lets the request be paid only once. */
 export const isGuarded = (network: Network, { salt }: PaymentRequest): boolean =>
@@ -64,6 +65,8 @@ export function newRequest(network: Network, sale: Sale, now: number): PaymentRe
     ...plainTerms(network, sale, now + lifetimeMs),
     ...(reusable && { expiry: NEVER }),
     salt: `${REQUEST_MARK}${randomSalt().slice(REQUEST_MARK.length)}`,
+    // A random reference does as well, and so does each use's own salt.
+    nonce: sale.reference && !reusable && network.committee.protocol >= NONCES_SINCE ? randomSalt() : undefined,
     since: lifetimeMs < LONGEST_LIFETIME_MS ? 0 : Math.ceil(now / 1000),
     open,
     parts: parseParts(sale.parts),

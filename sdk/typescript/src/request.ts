@@ -5,12 +5,13 @@ import { Tag, bytes20, bytes32, bytes8, flag, fromHex, hash, join, millionths, t
 import { AlteredError, MalformedError } from "./errors.js";
 import { Fields, encodeParts, parseParts, sumOf } from "./parts.js";
 import { checkPayee, encodeTerms, isReserved, marksRequest, purchaseId, savable } from "./purchase.js";
-import { checkHoldMs, saleOf, withSale } from "./sale.js";
+import { checkHoldMs, encodeNonce, saleOf, withSale } from "./sale.js";
 
-const VERSION = "2";
+/** The versions of the URI that brought the options, and the nonce. */
+const [OPTIONS_VERSION, NONCE_VERSION] = ["2", "3"];
 const URI = new RegExp(
-  /^kestrel:(\w+)\?(?:v=2&)?amount=(\d+)(&open=1)?((?:&part=\w+:\d+){0,8})(?:&hold=(\d+))?/.source +
-    /&reference=([^&]*)(?:&since=(\d+))?&expiry=(\d+)&salt=(\w+)&chain=(\w+)$/.source,
+  /^kestrel:(\w+)\?(?:v=[23]&)?amount=(\d+)(&open=1)?((?:&part=\w+:\d+){0,8})(?:&hold=(\d+))?/.source +
+    /&reference=([^&]*)(?:&since=(\d+))?&expiry=(\d+)&salt=(\w+)(?:&nonce=(\w+))?&chain=(\w+)$/.source,
 );
 
 /** The expiry of a reusable request. */
@@ -20,7 +21,7 @@ export const LONGEST_REQUEST_DAYS = 90;
 /** Whether this is a code to print. It never expires, and each use of it is a purchase of its own. */
 export const isReusable = ({ expiry, salt }: PaymentRequest): boolean => expiry === NEVER && marksRequest(salt);
 
-/** Whether a plain purchase with the request's own terms pays it. */
+/** Whether the request has no options, so that each payer has one first attempt. */
 export const isPlain = (r: PaymentRequest): boolean =>
   !(r.since || isReusable(r) || r.open || r.parts?.length || r.hold_seconds);
 
@@ -32,6 +33,8 @@ export function checkRequest(request: PaymentRequest): void {
   if (amount === "0" && !request.open) throw new MalformedError("the amount must be above zero");
   checkPayee(request.payee);
   if (isReserved(salt)) throw new MalformedError("a request's salt must not begin with four zero bytes");
+  if (encodeNonce(request.nonce).length > 0 && (!marksRequest(salt) || isReusable(request)))
+    throw new MalformedError("only a request that is paid once can have a nonce");
   if (isPlain(request)) return;
   if (!marksRequest(salt)) throw new MalformedError("the salt of a request with these terms must mark it as one");
   if (since && !(since < expiry && expiry - since <= LONGEST_REQUEST_DAYS * 86_400 && expiry !== NEVER))
@@ -66,6 +69,7 @@ function typedTerms(stored: PaymentRequest): PaymentRequest {
   bytes32(request.chain_id);
   encodeTerms(request);
   parseParts(request.parts);
+  encodeNonce(request.nonce);
   checkSavedRequest(stored);
   return request;
 }
@@ -90,33 +94,35 @@ export const badLifetime = () =>
 /** Returns the URI that a shop hands over, as a QR code or a link. */
 export function formatRequest(stored: PaymentRequest): string {
   const request = readRequest(stored);
-  const { payee, amount, open, parts = [], hold_seconds, reference, since, expiry, salt, chain_id } = request;
+  const { payee, amount, open, parts = [], hold_seconds, reference, since, expiry, salt, nonce, chain_id } = request;
   // encodeURIComponent leaves five characters alone that RFC 3986 reserves.
   const escape = (character: string) => `%${character.charCodeAt(0).toString(16).toUpperCase()}`;
   const fields = [
-    !isPlain(request) && `v=${VERSION}`,
+    nonce ? `v=${NONCE_VERSION}` : !isPlain(request) && `v=${OPTIONS_VERSION}`,
     `amount=${amount}`,
     open && "open=1",
     ...parseParts(parts).map((part) => `part=${part.payee}:${part.amount}`),
     hold_seconds && `hold=${hold_seconds}`,
     `reference=${encodeURIComponent(reference).replace(/[!'()*]/g, escape)}`,
     since && `since=${since}`,
+    `expiry=${expiry}&salt=${salt}`,
+    nonce && `nonce=${nonce}`,
   ];
-  return `kestrel:${payee}?${fields.filter(Boolean).join("&")}&expiry=${expiry}&salt=${salt}&chain=${chain_id}`;
+  return `kestrel:${payee}?${fields.filter(Boolean).join("&")}&chain=${chain_id}`;
 }
 
 /** Reads a request's URI. It accepts only the spelling that `formatRequest` gives. */
 export function parseRequest(uri: string): PaymentRequest {
-  const [, version = VERSION] = /^kestrel:[^?]*\?v=(\d{1,9})&/.exec(uri) ?? [];
-  if (version !== VERSION)
+  const [, version = OPTIONS_VERSION] = /^kestrel:[^?]*\?v=(\d{1,9})&/.exec(uri) ?? [];
+  if (version !== OPTIONS_VERSION && version !== NONCE_VERSION)
     throw new MalformedError(`this is a payment request of version ${version}, which takes a newer wallet`);
   const problem = "this is not a payment request, or it was changed or cut short";
   const fields = URI.exec(uri);
   if (!fields) throw new MalformedError(problem);
-  const [, payee, amount, open, parts, hold, reference, since, expiry, salt, chain_id] = fields;
+  const [, payee, amount, open, parts, hold, reference, since, expiry, salt, nonce, chain_id] = fields;
   try {
     const request = termsOf({
-      ...({ chain_id, payee, amount, salt } as PaymentRequest),
+      ...({ chain_id, payee, amount, salt, nonce } as PaymentRequest),
       reference: decodeURIComponent(reference!),
       expiry: Number(expiry),
       since: Number(since),
@@ -136,7 +142,8 @@ export function requestId(request: PaymentRequest): Hex {
   const { payee, amount, expiry, salt, since = 0, hold_seconds = 0, open = false, parts = [] } = termsOf(request);
   const reference = new TextEncoder().encode(request.reference);
   const fixed = join(bytes20(payee), millionths(amount), u32(expiry), bytes8(salt), u32(since), u32(hold_seconds));
-  return toHex(hash(Tag.request, fixed, flag(open), u8(reference.length), reference, encodeParts(parts).subarray(1)));
+  const ending = join(encodeParts(parts).subarray(1), encodeNonce(request.nonce));
+  return toHex(hash(Tag.request, fixed, flag(open), u8(reference.length), reference, ending));
 }
 
 /** What a payer adds to a request to make a purchase of it. */
@@ -154,7 +161,7 @@ export interface Attempt {
 
 /** Returns the purchase that makes an attempt at a request. */
 export function purchaseOf(request: PaymentRequest, payer: Hex, attempt: Attempt = {}): Purchase {
-  const { chain_id, payee, reference, since = 0, open = false, hold_seconds } = request;
+  const { chain_id, payee, reference, since = 0, open = false, hold_seconds, nonce } = request;
   const { extra = 0n, retry = 0, fence } = attempt;
   checkSavedRequest(request);
   if (extra !== 0n && !open) throw new MalformedError("the request fixes the amount, and takes no tip");
@@ -172,13 +179,14 @@ export function purchaseOf(request: PaymentRequest, payer: Hex, attempt: Attempt
     expiry,
     salt,
   };
-  if (isPlain(request) && !retry && !fence) return savable(plain);
+  if (isPlain(request) && !retry && !fence && !nonce) return savable(plain);
   const terms = join(flag(open), millionths(`${extra}`), u32(retry), u32(since), u32(since && request.expiry));
   const purchase = withSale(plain, {
     parts: parseParts(request.parts),
     hold_until: hold_seconds && expiry + hold_seconds,
     request: !reusable && terms.some(Boolean) ? toHex(terms) : undefined,
     fence,
+    nonce,
   });
   return savable(purchase);
 }
@@ -210,8 +218,8 @@ export function attemptsRequest(receipt: Execution, stored: PaymentRequest): boo
 
 /** Leaves out any other members, which a node would refuse, and the options that are not used. */
 export function termsOf(request: PaymentRequest): PaymentRequest {
-  const { chain_id, payee, amount, reference, expiry, salt, since, open, parts, hold_seconds } = request;
-  const options = Object.entries({ since, open, parts: parts?.length && parts, hold_seconds });
+  const { chain_id, payee, amount, reference, expiry, salt, nonce, since, open, parts, hold_seconds } = request;
+  const options = Object.entries({ nonce, since, open, parts: parts?.length && parts, hold_seconds });
   return {
     chain_id,
     payee,

@@ -1,7 +1,7 @@
 // The optional terms of a purchase, and the two kinds that carry them.
 
 import type { Amount, Hex, Terms } from "./api.js";
-import { fromHex, join, millionths, toHex, u32, u8 } from "./bytes.js";
+import { bytes8, fromHex, join, millionths, toHex, u32, u8 } from "./bytes.js";
 import { MalformedError } from "./errors.js";
 import type { Kind } from "./kind.js";
 import { Fields, type Part, encodeParts, leftAfter, legsWithParts } from "./parts.js";
@@ -19,9 +19,11 @@ export interface SaleTerms {
   request?: Hex;
   /** Makes the purchase an attempt that names a fence. */
   fence?: number;
+  /** That of the request, if it has one. */
+  nonce?: Hex;
 }
 
-const [HAS_PARTS, HAS_HOLD, HAS_REQUEST, HAS_FENCE] = [1, 2, 4, 8];
+const [HAS_PARTS, HAS_HOLD, HAS_REQUEST, HAS_FENCE, HAS_NONCE] = [1, 2, 4, 8, 16];
 const LONGEST_HOLD_DAYS = 31;
 
 function readSale(details: Uint8Array): { terms: SaleTerms; held: Amount } {
@@ -32,6 +34,7 @@ function readSale(details: Uint8Array): { terms: SaleTerms; held: Amount } {
   if (flags & HAS_HOLD) [terms.hold_until, held] = [fields.number(4), fields.amount()];
   if (flags & HAS_REQUEST) terms.request = fields.hex(fields.number(1));
   if (flags & HAS_FENCE) terms.fence = fields.number(4);
+  if (flags & HAS_NONCE) terms.nonce = fields.hex(8);
   return { terms, held };
 }
 
@@ -54,21 +57,31 @@ export const detailsOf = ({ name, code }: { name: string; code: number }, ...fie
   raw: toHex(join(u8(code), ...fields)),
 });
 
+/** Encodes a request's nonce, or nothing if it has none. */
+export function encodeNonce(nonce: Hex | undefined): Uint8Array {
+  if (!nonce) return new Uint8Array();
+  const bytes = bytes8(nonce);
+  if (!bytes.some(Boolean)) throw new MalformedError("a request's nonce must not be zero");
+  return bytes;
+}
+
 /** Returns a plain purchase, whose amount is the whole price, with a sale's terms added. */
 export function withSale<T extends Omit<Terms, "payer">>(plain: T, terms: SaleTerms): T {
-  const { parts = [], hold_until, request, fence } = terms;
+  const { parts = [], hold_until, request, fence, nonce } = terms;
   const own = leftAfter(parts, plain.amount, plain.payee);
   const flags =
     (parts.length > 0 ? HAS_PARTS : 0) +
     (hold_until ? HAS_HOLD : 0) +
     (request ? HAS_REQUEST : 0) +
-    (fence ? HAS_FENCE : 0);
+    (fence ? HAS_FENCE : 0) +
+    (nonce ? HAS_NONCE : 0);
   if (flags === 0) return plain;
   const fields = [u8(flags)];
   if (parts.length > 0) fields.push(encodeParts(parts));
   if (hold_until) fields.push(u32(hold_until), millionths(plain.amount));
   if (request) fields.push(u8(fromHex(request).length), fromHex(request));
   if (fence) fields.push(u32(fence));
+  if (nonce) fields.push(encodeNonce(nonce));
   return { ...plain, amount: hold_until ? "0" : own, details: detailsOf(hold_until ? holdKind : saleKind, ...fields) };
 }
 

@@ -111,6 +111,7 @@ test("strangers cannot change whether a request is paid, and a false refund is r
   const sale = { payee: shop.address, amount: 1_250_000n, reference: "order 17" };
   const [paid, unpaid] = [client.newRequest(sale), client.newRequest({ ...sale, lifetimeMs: 1 })];
   paid.salt = "0x0102030405060708"; // Without its mark, as from an older till, each payer can pay it.
+  delete paid.nonce;
   assert.equal((await index.requestStatus(paid)).state, "open");
   const receipt = await client.pay(customer, client.purchaseFor(paid, customer.address));
   const second = await client.pay(stranger, client.purchaseFor(paid, stranger.address));

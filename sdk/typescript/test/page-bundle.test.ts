@@ -9,7 +9,7 @@ import { repository } from "./vectors.js";
 const home = `${repository}sdk/typescript`;
 const entry = `
   export { Client, DeclinedError, RequestExpiredError, ResetError, WebCryptoKey, formatRequest, parseAmount } from "@kestrel/sdk";
-  export { Key, legs, newLogin, sourceOf, totalOf } from "@kestrel/sdk";
+  export { Key, formatAddress, legs, newLogin, sourceOf, totalOf } from "@kestrel/sdk";
   export { Passkey, SignerError, formatAmount, onBehalfOf, safeToPayAfresh } from "@kestrel/sdk";
   export { Connection } from "./dist/src/connection.js";
   export { SLOT_MS as slotMillis } from "./dist/src/purchase.js";

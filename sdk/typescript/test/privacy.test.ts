@@ -4,7 +4,18 @@ import assert from "node:assert/strict";
 import { writeFileSync } from "node:fs";
 import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { Client, Index, Key, P256Key, type Signer, isForbidden, mandate, newLogin, onBehalfOf } from "../src/index.js";
+import {
+  Client,
+  Index,
+  Key,
+  P256Key,
+  RequestExpiredError,
+  type Signer,
+  isForbidden,
+  mandate,
+  newLogin,
+  onBehalfOf,
+} from "../src/index.js";
 import { Devnet, Program, dated } from "./devnet.js";
 
 const devnet = new Devnet();
@@ -79,4 +90,14 @@ test("a stranger pays, a key reads its own account, and nobody reads another's",
   await assert.rejects(async () => {
     for await (const _ of events);
   }, isForbidden);
+});
+
+test("a request whose salt a stranger has found is still not theirs to ask about", async (t) => {
+  const client = await Client.connect({ urls: [node] });
+  t.after(() => client.close());
+  const sale = { payee: Key.generate().address, amount: 5_000_000n, reference: "order 17", lifetimeMs: 4000 };
+  const [request, other] = [client.newRequest(sale), client.newRequest(sale)];
+  const paid = await client.payRequest(devnet.key(0), request);
+  assert.equal((await client.waitForRequest(request)).id, paid.id);
+  await assert.rejects(client.waitForRequest({ ...request, nonce: other.nonce }), RequestExpiredError);
 });

@@ -156,7 +156,8 @@ class Customers {
         break;
       case 4: // Payments that only look right, and then the customer leaves.
         await this.#pay(this.unasked, key, { ...request, amount: "1" });
-        await this.#pay(this.unasked, key, { ...request, salt: "0x0100000000000001" });
+        await this.#pay(this.unasked, key, { ...request, salt: "0x0100000000000001", nonce: undefined });
+        await this.#pay(this.unasked, key, { ...request, nonce: "0x0100000000000001" });
         return this.#pay(this.unasked, key, { ...request, reference: `no order ${number}` });
     }
     await this.#payUntilTold(order, key);
