@@ -6,7 +6,7 @@ import (
 )
 
 // A Fence keeps an account's earlier attempts from executing once a later one is declined. Each attempt names the fence that
-// stands for its subject: a request, a printed code or a hold. Its decline puts up another, made from its id, which no
+// stands for its subject: a request, a printed code, a hold or a payment to refund. Its decline puts up another, made from its id, which no
 // attempt that was signed before it can name.
 //
 // Zero is the value of an attempt that has no such term, as none has before [Rules.FencesDeclines]. It passes
@@ -33,7 +33,7 @@ const FenceLifetime = 90 * time.Second
 
 // Each fence is a free record. Its key is the account that signs the attempts, and 16 bytes of the subject's id.
 const (
-	// FencesTable has those of requests and holds, whose ids only the parties know.
+	// FencesTable has those of requests, holds and refunded payments, whose ids only the parties know.
 	FencesTable Table = 13
 	// CodeFencesTable has those of printed codes, which anybody can read. So its records are as private as their account.
 	CodeFencesTable Table = 15
@@ -62,6 +62,9 @@ func (r Request) FenceKey(payer Address) RecordKey {
 // HoldFenceKey names the record of the fence for a hold's captures and releases.
 func HoldFenceKey(hold ID, payee Address) RecordKey { return fenceKey(&payee, Hash(hold)) }
 
+// RefundFenceKey names the record of the fence for one payee's refunds of a payment.
+func RefundFenceKey(payment ID, payee Address) RecordKey { return fenceKey(&payee, Hash(payment)) }
+
 // FenceIn reads a fence's record. Anything else gives [NoFence], so no node can turn an attempt into a withdrawal.
 func FenceIn(record Record) Fence {
 	if len(record.Value) != 4 || Fence(be.Uint32(record.Value)) <= Withdrawal {
@@ -74,7 +77,10 @@ func FenceIn(record Record) Fence {
 func FenceOf(attempt ID) Fence { return max(Fence(be.Uint32(attempt[4:])), Withdrawal+1) }
 
 // Fence returns the fence that the purchase names, or zero.
-func (p *Purchase) Fence() Fence { return max(p.saleTerms().fence, p.captureTerms().fence) }
+func (p *Purchase) Fence() Fence {
+	swap, _ := p.RefundSwap()
+	return max(p.saleTerms().fence, p.captureTerms().fence, swap.Fence)
+}
 
 // FenceKey names the record of the fence that the purchase names, if it does.
 func (p *Purchase) FenceKey() (_ RecordKey, named bool) {
@@ -83,6 +89,9 @@ func (p *Purchase) FenceKey() (_ RecordKey, named bool) {
 	}
 	if p.IsCapture() || p.IsRelease() {
 		return HoldFenceKey(p.captureTerms().hold, p.Payer), true
+	}
+	if p.IsRefund() {
+		return RefundFenceKey(p.Refunds, p.Payer), true
 	}
 	if request, _, ok := p.Request(); ok {
 		return request.FenceKey(p.Payer), true
@@ -95,7 +104,7 @@ func (r *Receipt) PutsUpFence() bool { return r.fencesFor(r.Reason) }
 
 func (p *Purchase) fencesFor(declined Reason) bool {
 	switch declined {
-	case 0, Overtaken, AlreadyPaid, RequestTooOld, RequestCancelled, HoldClosed:
+	case 0, Overtaken, AlreadyPaid, RequestTooOld, RequestCancelled, HoldClosed, RefundOvertaken:
 		return false
 	}
 	return p.Fence() != 0

@@ -8,13 +8,13 @@ import (
 
 const (
 	refundCode = 32
-	// swapSize counts a swap's book and its two roots. A peak may follow.
+	// swapSize counts a swap's book and its two roots. A peak may follow, and then a fence.
 	swapSize = refundBookSize + 2*len(Hash{})
 )
 
 // A refund gives back part of a payment, which it names in [Purchase.Refunds]. Its details are a [RefundSwap].
 var refundKind = Kind{
-	Name: "refund", Code: refundCode, Right: MayRefund, MaxDetails: swapSize + len(Hash{}),
+	Name: "refund", Code: refundCode, Right: MayRefund, MaxDetails: swapSize + len(Hash{}) + 4,
 	WellFormed: func(details string) bool {
 		_, ok := readSwap(details)
 		return ok
@@ -22,6 +22,9 @@ var refundKind = Kind{
 	Allowed: func(r Rules) bool { return r.CapsRefunds },
 	Check:   func(p *Purchase) error { return cmp.Or(CheckPurchase(p), checkRefunded(p.Refunds, p.Expiry)) },
 	Execute: func(l Ledger, r *Receipt) (Outcome, Reason) {
+		if reason := barByFence(l, RefundFenceKey(r.Refunds, r.Payer), r.Fence()); reason != 0 {
+			return Declined, reason
+		}
 		if reason := swapRoot(l, r, r.Payer); reason != 0 {
 			return Declined, reason
 		}
@@ -76,7 +79,19 @@ func (t Details) OfRefund() bool { return t.code() == refundCode }
 
 // isUnproven reports whether the purchase is a refund that does not show that its payment was paid.
 func (p *Purchase) isUnproven() bool {
-	return p.Details.OfRefund() && len(p.Details.Data()) == swapSize
+	swap, ok := p.RefundSwap()
+	return ok && swap.Peak == Hash{}
+}
+
+// WithRefundFence has what [RefundEvidence.Refund] returns name the fence that stands for its payment.
+func (p Purchase) WithRefundFence(fence Fence) (_ Purchase, err error) {
+	swap, ok := p.RefundSwap()
+	if !ok {
+		return Purchase{}, errors.New("it is not a refund with evidence")
+	}
+	swap.Fence = fence
+	p.Details, err = NewDetails(&refundKind, swap.append(nil))
+	return p, err
 }
 
 func (s *RefundSwap) append(b []byte) []byte {
@@ -84,16 +99,17 @@ func (s *RefundSwap) append(b []byte) []byte {
 	if s.Peak != (Hash{}) {
 		b = append(b, s.Peak[:]...)
 	}
-	return b
+	return s.Fence.append(b)
 }
 
 func readSwap(details string) (s RefundSwap, ok bool) {
 	f := fields{rest: details}
 	s.Book = RefundBook{Expiry(f.uint32()), f.uint8()}
 	f.fill(s.Before[:])
-	if f.fill(s.After[:]); !f.done() {
+	if f.fill(s.After[:]); len(f.rest) >= len(s.Peak) {
 		f.fill(s.Peak[:])
 		f.require(s.Peak != Hash{})
 	}
+	s.Fence = f.lastFence()
 	return s, f.done() && s.Book.Bits <= MaxRefundBits
 }

@@ -51,6 +51,8 @@ type RefundSwap struct {
 	Before, After Hash
 	// Peak, unless it is zero, is a hash under which the evidence proves that the payment was paid. It must be in the chain's [Past].
 	Peak Hash
+	// Fence, unless it is zero, is the one that stands for the payment's refunds. A seizure names none.
+	Fence Fence
 }
 
 // swapRoot applies a refund's swap, and gives the records an owner. If it returns a reason, it has changed nothing.

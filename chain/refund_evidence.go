@@ -108,7 +108,7 @@ func checkEvidence(encoded []byte, p *Purchase) error {
 	claimed, _ := p.RefundSwap()
 	if swap, err := e.swap(p, claimed.Book); err != nil {
 		return err
-	} else if swap != claimed {
+	} else if swap.Fence = claimed.Fence; swap != claimed {
 		return fmt.Errorf("%w: it leads to other hashes than the refund names", ErrEvidence)
 	}
 	if t := e.Original.Transfer; t != nil { // A transfer's id does not cover its payer.

@@ -29,6 +29,7 @@ func readSeizedPayment(d *Decoder) *SeizedPayment {
 	s := &SeizedPayment{Payment: ReadID(d)}
 	s.swap.Read(d)
 	d.Require(s.swap.OfRefund(), "a seizure without the details of a refund")
+	d.Require((&Purchase{Details: s.swap}).Fence() == 0, "a seizure that names a fence")
 	s.evidence = readEvidence(d)
 	return s
 }

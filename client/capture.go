@@ -348,11 +348,7 @@ func (c *capturer) pay(ctx context.Context, hold *chain.Hold) (Receipt, error) {
 
 // send makes one attempt, and notes what its decline proves.
 func (c *capturer) send(ctx context.Context, termsBy func(chain.Expiry) (chain.Purchase, error)) (Receipt, error) {
-	now, err := c.client.Time(ctx)
-	if err == nil && c.fence != 0 {
-		err = c.client.time.awaitProof(ctx) // By too late a time, the attempt could outlast a fence.
-		now, _ = c.client.nodes.clock.now()
-	}
+	now, err := c.client.timeFor(ctx, c.fence)
 	if err != nil {
 		return Receipt{}, err
 	}

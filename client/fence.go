@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"kestrel/chain"
 )
@@ -34,6 +35,16 @@ func (c *Client) readFence(ctx context.Context, key chain.RecordKey) chain.Fence
 	found, _ := c.Records(ctx, chain.Provisional, key) // Without an answer there is no record.
 	record, _ := found.Find(key)
 	return chain.FenceIn(record)
+}
+
+// timeFor returns the chain's time for an attempt that names a fence, or zero. By too late a time, the attempt could outlast a fence.
+func (c *Client) timeFor(ctx context.Context, named chain.Fence) (time.Time, error) {
+	now, err := c.Time(ctx)
+	if err == nil && named != 0 {
+		err = c.time.awaitProof(ctx)
+		now, _ = c.nodes.clock.now()
+	}
+	return now, err
 }
 
 // An unfencedDecline is a decline on a chain without fences, where an attempt that an earlier call left undecided can still pay.

@@ -56,6 +56,8 @@ var errRefundAgain = errors.New("the refund must be made again")
 // gets one refund for each reference, and the ledger lets its refunds add up to no more than its amount.
 // A repeated call returns the first one's receipt. That lacks a Proof, and is the index's word, only if the nodes in reach have pruned it.
 //
+// A decline rules out the attempts that earlier calls left undecided: see [chain.Fence].
+//
 // The index must hold the payee's account. While it is behind the chain, Refund waits for it.
 // A key that may only refund must also prove the payment, so for an old one the client needs an archive among its nodes.
 // docs/refunds.md says more.
@@ -142,6 +144,9 @@ type refunder struct {
 	// overtaken is the last attempt that the ledger found out of date, at the seq overtakenAt.
 	overtaken   chain.RefundSwap
 	overtakenAt uint64
+	// fence is what the next attempt names, or zero if that has to be read.
+	fence chain.Fence
+	patience
 }
 
 func (r *refunder) attempt(ctx context.Context) (Receipt, error) {
@@ -149,6 +154,10 @@ func (r *refunder) attempt(ctx context.Context) (Receipt, error) {
 		return Receipt{}, err
 	} else if !capped {
 		return r.attemptUncapped(ctx)
+	}
+	if r.fence == 0 {
+		r.client.time.beginProof()
+		r.fence = r.client.readFence(ctx, chain.RefundFenceKey(r.id, r.payee))
 	}
 	state, err := r.state(ctx, r.overtakenAt)
 	if err != nil {
@@ -180,7 +189,7 @@ func (r *refunder) prepare(ctx context.Context, state *refundState, amount chain
 			return Purchase{}, err
 		}
 	}
-	now, err := r.client.Time(ctx)
+	now, err := r.client.timeFor(ctx, r.fence)
 	if err != nil {
 		return Purchase{}, err
 	}
@@ -194,7 +203,8 @@ func (r *refunder) prepare(ctx context.Context, state *refundState, amount chain
 	if swap, _ := purchase.RefundSwap(); swap.Book == r.overtaken.Book && swap.After == r.overtaken.After {
 		return Purchase{}, r.lacksRefunds()
 	}
-	return purchase, nil
+	purchase.Purchase, err = purchase.WithRefundFence(r.fence)
+	return purchase, err
 }
 
 // weigh returns what is left of an attempt's error.
@@ -204,6 +214,10 @@ func (r *refunder) weigh(purchase *Purchase, err error) error {
 			r.overtaken, _ = purchase.RefundSwap()
 		}
 		return errRefundAgain
+	}
+	if decline, ok := errors.AsType[*DeclinedError](err); ok && decline.Receipt.Reason == chain.Overtaken {
+		r.fence = 0
+		return cmp.Or(r.bearOvertaking(r.client, &decline.Receipt), errRefundAgain)
 	}
 	switch lacksRight := errors.Is(err, chain.KeyLacksRight); {
 	case lacksRight && !r.proves:

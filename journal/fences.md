@@ -58,3 +58,18 @@ So a sale pays about 0.4 µs of one core for two look-ups that find nothing: the
 - Whether a brief request's first decline is the call's own is judged by the chain's time and the device's clock. A lying node together with a slow clock can pass an old one off as new.
 - A link or a capture waits for a proof of the chain's time, so that it cannot outlast a fence. A printed code does not, since that would cost a first tap a round trip. A lying node together with a clock that is over 30 s fast can stretch its attempt.
 - At private nodes, a key with a list of payees cannot read a printed code's fence. After a decline its calls at that code are undecided for up to 90 s.
+
+## Refunds were left out
+
+The first design fenced requests, printed codes and holds. A test on real processes then held a refund back in the network, had its repeat declined because the shop had too little, topped the shop up, and let the first through.
+It was paid in 33 of 33 tries with the Go client, and in 19 of 19 with the SDK. A shop that had given cash after the decline would have given the money back twice.
+Version 4 did not have this fault: there both attempts have one id. The tally does not help, since a decline leaves it as it was.
+
+| option | why not |
+|---|---|
+| give all attempts one id again | the id covers the book, the roots and the peak, which change between calls |
+| wait until earlier attempts have expired | the no takes ten seconds, or fifty with a passkey, and then rests on the index's word |
+| call a refund's decline undecided | a shop could never learn that it may give cash |
+
+So a refund names a fence too, whose subject is the refunded payment. That costs four bytes, and one read of a record before the first attempt.
+`refund_overtaken` puts up none: the client goes on after it, and a busy shop would otherwise pay for a second round each time.

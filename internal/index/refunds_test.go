@@ -415,3 +415,44 @@ func TestOnlyAKeyThatCannotPayNeedsAnArchiveForASaleThatTheNodesHavePruned(t *te
 		c.gives(3)(c.refund(till, sale, 3, "by the till"))
 	})
 }
+
+// A withholder signs a payment, and keeps it in place of letting it be sent.
+type withholder struct {
+	client.Signer
+	signed chain.Payment
+}
+
+func (w *withholder) SignPayment(p *chain.Payment) error {
+	err := w.Signer.SignPayment(p)
+	w.signed = *p
+	return errors.Join(err, errors.New("withheld"))
+}
+
+// Otherwise a shop that gives cash after the decline would give the money back twice.
+func TestADeclinedRefundRulesOutAnEarlierCallsAttempt(t *testing.T) {
+	atCounter(t, chain.LatestProtocol, func(c *counter) {
+		shop, sale := c.AccountKeys[1], c.sell(10)
+		move := func(from, to int) {
+			order := client.Order{Payer: c.Address(from), Payee: c.Address(to), Amount: chaintest.Funds + 10}
+			must(c.kestrel.Pay(c.ctx, c.AccountKeys[from], must(c.kestrel.Prepare(order)), chain.Final))
+		}
+		conn := must(client.DialWith(c.ctx, c.URLs()[0], client.Config{DialContext: c.DialContext}))
+		defer conn.Close()
+		for range 2 { // The second time, a fence stands already.
+			move(1, 2)
+			earlier := &withholder{Signer: shop}
+			c.fails("withheld")(c.refund(earlier, sale, 4, "cake"))
+			if _, err := c.refund(shop, sale, 4, "cake"); !errors.Is(err, client.ErrDeclined) || !strings.Contains(err.Error(), "too little") {
+				t.Fatalf("the refund of a shop without money ends with %v", err)
+			}
+			move(2, 1)
+			conn.Send(earlier.signed.ID, earlier.signed.Append(nil), func(*api.Payment, error) {})
+			_, err := c.kestrel.Await(c.ctx, earlier.signed.ID, chain.Final)
+			if decline, ok := errors.AsType[*client.DeclinedError](err); !ok || decline.Receipt.Reason != chain.Overtaken {
+				t.Fatalf("after a decline and a top-up, the earlier attempt ends with %v", err)
+			}
+		}
+		c.gives(4)(c.refund(shop, sale, 4, "cake"))
+		c.expectSpent(6)
+	})
+}

@@ -198,7 +198,7 @@ func (l *Ledger) hasAuthority(p *chain.Payment, slot chain.Slot, rules chain.Rul
 		return false
 	case right == mayRefund && signer.lacksBound(rules):
 		return false
-	case kind == "refund" && len(p.Details.Data()) == unprovenSwapSize && signer.Limits.Rights&(mayPay|mayPayOut) == 0:
+	case kind == "refund" && len(p.Details.Data()) < unprovenSwapSize+32 && signer.Limits.Rights&(mayPay|mayPayOut) == 0:
 		return false
 	case ring.Stopped && (right != mayManage || !signer.isOwner()):
 		return false

@@ -9,7 +9,7 @@ import (
 
 const (
 	refundBooksTable, refundRootsTable chain.Table = 20, 21
-	// A swap is a book of five bytes, two roots, and perhaps a peak.
+	// A swap is a book of five bytes, two roots, perhaps a peak, and perhaps a fence.
 	bookSize, unprovenSwapSize = 5, 5 + 2*32
 	never                      = 1<<32 - 1
 )
@@ -30,9 +30,22 @@ func mayBeRefunded(p *chain.Payment) bool {
 	return p.Refunds != chain.ID{} && (expiry == never || int64(expiry)-int64(p.Expiry) <= 61)
 }
 
+func peakAndFence(p *chain.Payment) (peak []byte, fence uint32) {
+	rest := []byte(p.Details.Data())[unprovenSwapSize:]
+	if peak = rest[:len(rest)/32*32]; len(rest) > len(peak) {
+		fence = binary.BigEndian.Uint32(rest[len(peak):])
+	}
+	return peak, fence
+}
+
 // refund decides one. It is void if the trees have let it through although the plain sums forbid it: a lane should have refused its evidence.
 func (l *Ledger) refund(p *chain.Payment, at Context, e *Effect) bool {
+	_, fence := peakAndFence(p)
+	if !e.unless(l.passFence(p, fencesTable, p.Refunds, fence, at, e)) {
+		return false
+	}
 	if !e.unless(l.swap(p, p.Payer, at, e)) {
+		e.more().fence = nil
 		return false
 	}
 	evidence, err := chain.Decode[chain.RefundEvidence](p.Evidence())
@@ -73,7 +86,8 @@ func (l *Ledger) isWithin(p *chain.Payment, original *chain.Receipt, at Context)
 // swap has the payment replace the root that its details name, or returns why it cannot.
 func (l *Ledger) swap(p *chain.Payment, owner chain.Address, at Context, e *Effect) chain.Reason {
 	details := []byte(p.Details.Data())
-	book, before, after, peak := details[:bookSize], details[bookSize:][:32], details[bookSize+32:][:32], details[unprovenSwapSize:]
+	book, before, after := details[:bookSize], details[bookSize:][:32], details[bookSize+32:][:32]
+	peak, _ := peakAndFence(p)
 	tree := binary.BigEndian.AppendUint16(nil, binary.BigEndian.Uint16(p.Refunds[4:])>>(16-book[4]))
 	rootKey, booksKey := refundRootsTable.Key(p.Payer[:], book[:4], tree), refundBooksTable.Key(p.Payer[:])
 	root, found := l.Record(rootKey, at.Slot)

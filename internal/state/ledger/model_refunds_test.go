@@ -73,7 +73,7 @@ func (r *refundTrail) drawEvidence(t *rapid.T, p *chain.Purchase) (*chain.Refund
 func (r *refundTrail) drawRefund(t *rapid.T, p *chain.Payment) {
 	if evidence, book := r.drawEvidence(t, &p.Purchase); evidence != nil {
 		if refund, err := evidence.Refund(p.Purchase, book); err == nil {
-			p.Purchase = refund
+			p.Purchase, _ = refund.WithRefundFence(rapid.SampledFrom([]chain.Fence{0, chain.NoFence, chain.NoFence, chain.NoFence, chain.Withdrawal, 3}).Draw(t, "fence"))
 			p.Attach(evidence)
 			return
 		}

@@ -26,6 +26,8 @@ const keyIn = (table: number, account: Address, subject: Uint8Array) =>
 
 export const holdFenceKey = (hold: Hex, payee: Address): Hex => keyIn(FENCES_TABLE, payee, bytes32(hold));
 
+export const refundFenceKey = (payment: Hex, payee: Address): Hex => keyIn(FENCES_TABLE, payee, bytes32(payment));
+
 export function requestFenceKey(request: PaymentRequest, payer: Address): Hex {
   if (!isReusable(request)) return keyIn(FENCES_TABLE, payer, bytes32(requestId(request)));
   const code = hash(Tag.code, bytes20(request.payee), new TextEncoder().encode(request.reference));

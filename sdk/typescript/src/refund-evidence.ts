@@ -100,10 +100,11 @@ export function encodeEvidence({
 }
 
 /** Turns a plain purchase into a refund of the original, in one of its payer's books. Its payments will carry the evidence. */
-export function refundOf(plain: Purchase, evidence: RefundEvidence, book: RefundBook): Purchase {
+export function refundOf(plain: Purchase, evidence: RefundEvidence, book: RefundBook, fence = 0): Purchase {
   const { original, path, paid } = evidence;
   const swap = [u32(book.from), u8(book.bits), ...roots(original.id, path, tallyWith(path.tally, plain))];
   if (paid) swap.push(bytes32(climb(bytes32(paid.receipt.headers[0]!.hash), paid.place, paid.leaves, paid.climb)));
+  if (fence) swap.push(u32(fence));
   const details = { kind: refundKind.name, raw: toHex(join(u8(refundKind.code), ...swap)) };
   const salt: Hex = `0x00000000${plain.salt.slice(10)}`;
   return attachEvidence({ ...plain, salt, refunds: original.id, details }, encodeEvidence(evidence));

@@ -2,7 +2,16 @@
 
 import type { Amount, Hex, Level, ProvenReceipt, Purchase } from "./api.js";
 import { millionths } from "./bytes.js";
-import { DeniedError, MalformedError, ProofError, RefundError, RpcError, SupersededError } from "./errors.js";
+import {
+  DeclinedError,
+  DeniedError,
+  MalformedError,
+  ProofError,
+  RefundError,
+  RpcError,
+  SupersededError,
+} from "./errors.js";
+import { Patience, readFence, refundFenceKey } from "./fence.js";
 import type { IndexedPayment, TallyAnswer } from "./index-api.js";
 import { INDEX_POLL_MS, confirmIndexed } from "./indexed.js";
 import { sourceOf } from "./kind-capture.js";
@@ -49,6 +58,9 @@ export class Refunder {
   #proven: ProvenReceipt | "pruned" | undefined;
   /** The book and the roots of the last attempt that the ledger found out of date, and the seq at which it did. */
   #overtaken: { swap?: string; seq?: number } = {};
+  /** What the next attempt names, or zero if that has to be read. */
+  #fence = 0;
+  readonly #patience: Patience;
 
   constructor(
     private readonly client: RefundChain,
@@ -73,6 +85,7 @@ export class Refunder {
     this.#reference = reference === undefined || reference === "" ? "refund" : reference;
     encodeReference(this.#reference, 0);
     this.#level = level;
+    this.#patience = new Patience(client.noteFinal);
     this.#proves = keyAddress(key) !== accountOf(key);
   }
 
@@ -95,6 +108,8 @@ export class Refunder {
     if (!(await this.#of.isCapped())) {
       return attemptUncapped(this.#of, { reference: this.#reference, settle: (made) => this.#settle(made), pay });
     }
+    void client.timekeeper.beginProof();
+    this.#fence ||= await readFence(client, refundFenceKey(this.#of.id, this.#of.payee), this.#of.options.signal);
     const state = await this.#of.state(this.#overtaken.seq);
     // Until they are locked, a revocation could change any answer but to pay.
     if (!state || (this.#mayNotPay(state.made) && state.made.some(({ level }) => level === "provisional"))) return;
@@ -110,11 +125,12 @@ export class Refunder {
     const proven = typeof this.#proven === "object" ? this.#proven : undefined;
     const paid = proven && (await this.client.provePaid(proven));
     if (proven && !paid) return undefined;
+    await this.client.timekeeper.awaitProof(options.signal); // By too late a time, the attempt could outlast a fence.
     const expiry = Math.ceil(((await this.client.time(options)) + lifetimeFor(this.key)) / 1000);
     const parties = { chain_id: this.client.network.chainId, payer: payee, payee: sourceOf(original) };
     const plain = { ...parties, amount, reference: this.#reference, expiry, salt: randomSalt() };
-    const purchase = refundOf(plain, { chain: madeIn, original: proven ?? original, path, paid }, book);
-    const swap = purchase.details!.raw.slice(0, paid ? -64 : undefined);
+    const purchase = refundOf(plain, { chain: madeIn, original: proven ?? original, path, paid }, book, this.#fence);
+    const swap = purchase.details!.raw.slice(0, paid ? -72 : -8); // Without the peak and the fence.
     if (swap === this.#overtaken.swap) throw this.#of.lacksRefunds();
     return { purchase, swap, paid };
   }
@@ -133,6 +149,9 @@ export class Refunder {
     if (error instanceof SupersededError) {
       const { seq } = error.by;
       this.#overtaken = { seq, swap: !paid || paid.lastsUntil(seq) ? swap : undefined };
+    } else if (error instanceof DeclinedError && error.reason === "overtaken") {
+      this.#fence = 0;
+      this.#patience.bearOvertaking(error.receipt);
     } else if (lacksRight && !this.#proves) {
       this.#proves = true;
     } else if (verdictOn(error).why === "expired" && (error as Error).cause instanceof RpcError) {

@@ -1,6 +1,7 @@
 // One payee's part of a payment, and its refunds, as an index shows them.
 
 import type { Hex, ProvenReceipt } from "./api.js";
+import type { HoldChain } from "./capture.js";
 import { lineage } from "./ending.js";
 import { IndexError, LostError, ProofError, RefundError, WrongChainError } from "./errors.js";
 import type { IndexStatus, IndexedPayment, Query, TallyAnswer } from "./index-api.js";
@@ -20,7 +21,7 @@ import { sleep } from "./wait.js";
 export type RefundIndex = Pick<Index, "status" | "payment" | "refunds" | "history" | "tally">;
 
 /** What refunds need of a client. `learnEpoch` has it ask a node for the latest. */
-export interface RefundChain extends Chain {
+export interface RefundChain extends Chain, Pick<HoldChain, "records" | "timekeeper" | "noteFinal"> {
   learnEpoch(): Promise<unknown>;
   provePaid(receipt: ProvenReceipt): Promise<PaymentProof | undefined>;
 }

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
-import { once } from "node:events";
+import { EventEmitter, once } from "node:events";
 import { readFileSync, renameSync, writeFileSync } from "node:fs";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
@@ -206,6 +206,27 @@ test("a key that may only refund proves each sale, and several refunds at once a
   await Promise.all(sales.flatMap(({ id }) => [refund(id, "a"), refund(id, "b")]));
   await assert.rejects(refund(sales[0]!.id, "c"), { reason: "exceeds_payment" });
   assert.equal((await client.balance(shop.address)).balance, "0");
+});
+
+test("a declined refund rules out the attempt of an earlier call", patient, async () => {
+  const shop = sdk.Key.generate();
+  const { id: payment } = await sell(shop.address, 10n, "order 1");
+  await client.pay(shop, client.prepare({ payer: shop.address, payee: devnet.key(0).address, amount: 10n }));
+  const refund = (key: sdk.Signer) => client.refund(key, index, { payment, amount: 4n, reference: "cake" });
+  const prompt = new EventEmitter();
+  const consent = once(prompt, "accepted");
+  const sign = (digest: Uint8Array) => (prompt.emit("shown"), consent.then(() => shop.sign(digest)));
+  const earlier = refund({ publicKey: shop.publicKey, sign });
+  await once(prompt, "shown");
+  await assert.rejects(refund(shop), { name: "DeclinedError", reason: "insufficient_funds" });
+  await sell(shop.address, 10n, "order 2");
+  prompt.emit("accepted");
+  await indexed(await earlier); // That call is still running, so it makes a new attempt.
+  const { payments } = await index.refunds(payment, { outcome: "any" });
+  assert.deepEqual(
+    payments.map(({ reason, outcome }) => reason ?? outcome),
+    ["insufficient_funds", "overtaken", "paid"],
+  );
 });
 
 test("an index that hides a refund cannot cause a second", patient, async (t) => {

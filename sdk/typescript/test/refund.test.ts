@@ -72,6 +72,9 @@ class Shop {
       time: async () => this.now,
       pay: this.#pay,
       learnEpoch: async () => {},
+      records: () => assert.fail("no refund names a fence"),
+      timekeeper: { beginProof: async () => {}, awaitProof: async () => {} },
+      noteFinal: () => {},
       provePaid: () => assert.fail("no refund needs a proof"),
       confirm: ({ id }: sdk.IndexedPayment) => this.confirm(id),
     };
