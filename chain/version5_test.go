@@ -21,7 +21,15 @@ func (s *sample) version5Vectors() object {
 	later = later.InVersion(6)
 	declined := s.receipts[1]
 	declined.Reason = 200
+	var byAccount []int // A library logs in to read these.
+	for table, info := range tables {
+		if info.ByAccount {
+			byAccount = append(byAccount, table)
+		}
+	}
 	return object{
+		"tables_by_account": byAccount,
+
 		"headers": headers, "later_reason": object{"receipt": declined, "leaf": declined.Leaf()},
 		"refunds":       refundVectors(),
 		"record_limit":  s.recordLimitVector(),
