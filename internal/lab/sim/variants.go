@@ -125,15 +125,20 @@ func (rs *restarts) loseKeptDisks(r *restart) {
 	}
 }
 
-// stranded reports the known halt in which a restart has lost most of its disks before its first lock.
-// All its validators must say so, unless only the lost disks had its base.
+// stranded reports the known halts of a restart before its first lock. Either only disks that have since been lost had its base,
+// or it has lost most of its disks, and all its validators say so.
 func (rs *restarts) stranded() bool {
-	w, r := rs.w, rs.bereft
-	silent := func(v *validator) bool { return v.process == nil || v.process.view.Wait.Because != recovery.DisksLost }
-	hasBase := func(v *validator) bool {
-		return v.replica == nil || w.record.find(v.replica.Head().Header.Hash).extends(r.base)
-	}
-	return r != nil && w.record.tip().committee.epoch < r.next.epoch && (!slices.ContainsFunc(w.members(), silent) || !slices.ContainsFunc(w.members(), hasBase))
+	w := rs.w
+	return slices.ContainsFunc(rs.drafted, func(r *restart) bool {
+		silent := func(v *validator) bool { return v.process == nil || v.process.view.Wait.Because != recovery.DisksLost }
+		hasBase := func(v *validator) bool {
+			return v.replica == nil || w.record.find(v.replica.Head().Header.Hash).extends(r.base)
+		}
+		forgot := func(v *validator) bool { return r.keeps(v) && v.memory != intact }
+		lostBase := r.change == w.operators.underWay && slices.ContainsFunc(w.validators, forgot) && !slices.ContainsFunc(w.validators, hasBase)
+		bereft := r == rs.bereft && (!slices.ContainsFunc(w.members(), silent) || !slices.ContainsFunc(w.members(), hasBase))
+		return w.record.tip().committee.epoch < r.next.epoch && (lostBase || bereft)
+	})
 }
 
 // changeSides gives an honest validator an old or empty disk during a split, and puts it on the other side.
