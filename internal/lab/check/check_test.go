@@ -31,6 +31,11 @@ func TestAFlawlessRunPasses(t *testing.T) {
 
 func TestWhatThePromisesAllowPasses(t *testing.T) {
 	for name, change := range map[string]func(r *run){
+		"two lanes in one partial block": func(r *run) {
+			*r = *newRun()
+			r.addSubBlock()
+			r.play()
+		},
 		"a drop and a revocation during a fault": func(r *run) {
 			r.fault("kill", 30, 40, "v0")
 			r.reportDropped(r.lose(32), 40)
@@ -107,7 +112,7 @@ func TestEachPlantedViolationIsCaught(t *testing.T) {
 				}
 			}
 			for _, v := range report.Violations {
-				if v.Promise != p.promise && v.Promise != p.also {
+				if v.Promise != p.promise && v.Promise != p.also && p.also != anyOther {
 					t.Errorf("also blamed %v", v)
 				}
 			}

@@ -130,3 +130,14 @@ func (r *run) misexecute(index int, outcome chain.Outcome) {
 		}
 	}
 }
+
+// addSubBlock gives the last partial block a second lane's sub-block.
+func (r *run) addSubBlock() {
+	r.beforeExecuting = func(w *chain.Whole) {
+		if w.Seq == 120 {
+			sub := &chain.SubBlock{Chain: r.network.ID, Lane: 1, Mark: chain.Mark{Epoch: 1, Number: 31}, Parent: w.Parent, LastSlot: w.Slot + 1, Payments: []chain.Payment{r.pay(120, 1, 4)}}
+			sub.Sign(r.validators[1])
+			w.SubBlocks = append(w.SubBlocks, sub)
+		}
+	}
+}

@@ -80,12 +80,25 @@ func lostDisks(faults []*history.Fault) map[string][]*history.Fault {
 // checkSilence checks how long before its end a subscription had its last event, heartbeats included. No other rule sees a stream that just stops.
 func (h *host) checkSilence(s *stream, until time.Time) {
 	from, silence := s.heard, until.Sub(s.heard)
-	if silence <= h.promised.verdict || slices.ContainsFunc(h.faults, func(f *history.Fault) bool {
-		return (slices.Contains(f.Nodes, s.node) || crosses(f, s.opened)) && covers(f, from, silence, h.recovery(f))
-	}) {
+	if silence <= h.promised.verdict || h.struck(s, from, until) {
 		return
 	}
 	h.blame(silence <= h.outer.stale).violate(HonestStream, "a stream fell silent", "%v heard nothing for %v, %v into the run", s, silence, from.Sub(h.start))
+}
+
+// checkStandstill finds a subscription that went on talking to its end, but without the locks that its node had long had.
+func (h *host) checkStandstill(s *stream, until time.Time) {
+	due := until.Add(-h.outer.stale)
+	if m, passed := h.finalsByNode[s.node].passed(max(s.locked, s.fromSeq), due); passed && s.confirmed.Before(due) && s.heard.After(due) && !h.struck(s, s.confirmed, until) {
+		h.blame(true).violate(HonestStream, "a stream stopped short of its node", "%v had no lock beyond partial block %d, %v after %d was final there", s, s.locked, until.Sub(m.at), m.seq)
+	}
+}
+
+// struck reports whether a fault lay on a stream's node or link at any time between two others.
+func (c *checker) struck(s *stream, from, until time.Time) bool {
+	return slices.ContainsFunc(c.faults, func(f *history.Fault) bool {
+		return (slices.Contains(f.Nodes, s.node) || crosses(f, s.opened)) && covers(f, from, until.Sub(from), c.recovery(f))
+	})
 }
 
 // lateHeartbeats is how many old heartbeats in a row show a node at fault. One or

@@ -22,6 +22,9 @@ type plant struct {
 	also Promise
 }
 
+// anyOther is for a flaw that changes what the model executes.
+const anyOther = SafeReturn + 1
+
 var plants = slices.Concat(chainPlants, streamPlants, answerPlants, transferPlants, moneyPlants, probePlants)
 
 var chainPlants = []plant{
@@ -61,6 +64,17 @@ var chainPlants = []plant{
 	{name: "reordered sub-blocks", promise: WholeSubBlocks, rule: "a lane's sub-blocks are repeated or out of order", inChain: func(r *run) {
 		r.spoil(true, func(sub *chain.SubBlock) { sub.Mark.Number += 2 })
 	}},
+	{name: "cut sub-block", promise: WholeSubBlocks, rule: "a sub-block is not one of this chain", also: anyOther, inRecords: func(r *run) {
+		sub := &r.partial(33).SubBlocks[0]
+		*sub = (*sub)[:len(*sub)-1]
+	}},
+	{name: "repeated sub-block", promise: WholeSubBlocks, rule: "a lane's sub-blocks are repeated or out of order", also: anyOther, inRecords: func(r *run) {
+		r.partial(33).SubBlocks = slices.Repeat(r.partial(33).SubBlocks, 2)
+	}},
+	{
+		name: "reversed sub-blocks", promise: WholeSubBlocks, rule: "sub-blocks or marks differ from what the header commits to", also: anyOther,
+		inChain: (*run).addSubBlock, inRecords: func(r *run) { slices.Reverse(r.partial(120).SubBlocks) },
+	},
 	{name: "false marks", promise: WholeSubBlocks, rule: "sub-blocks or marks differ from what the header commits to", inRecords: func(r *run) {
 		r.partial(33).Marks = r.partial(32).Marks
 	}},
@@ -166,6 +180,12 @@ var streamPlants = []plant{
 	{name: "false header", promise: HonestStream, rule: "an event's header is false", inRecords: func(r *run) {
 		r.event(2, api.EventPartial, 33).Header.Count++
 	}},
+	{name: "unsigned header", promise: HonestStream, rule: "an event's header is false", inRecords: func(r *run) {
+		r.event(2, api.EventPartial, 33).Header.Signature[0]++
+	}},
+	{name: "old status", promise: HonestStream, rule: "an old answer was not marked stale", inRecords: func(r *run) {
+		r.add(&history.Tip{Exchange: exchange("r8", 100), Result: api.Status{Locked: r.asOf(5).Position, Final: r.asOf(5).Position, AsOf: r.asOf(5)}})
+	}},
 	{name: "silent stall", promise: HonestStream, rule: "a stalled stream was not marked stale", inRecords: func(r *run) { r.stall(false) }},
 	{name: "old answer", promise: HonestStream, rule: "an old answer was not marked stale", inRecords: func(r *run) {
 		r.add(r.balance("r8", 100, 5))
@@ -186,6 +206,11 @@ var streamPlants = []plant{
 		r.fault("isolate", 30, 40, "v0", "v1")
 		r.detour(32).Receipts = nil
 	}},
+	{name: "long list", promise: AnnouncedRollback, rule: "a revocation does not list the receipts that it takes back", inRecords: func(r *run) {
+		r.fault("isolate", 30, 40, "v0", "v1")
+		revocation := r.detour(32)
+		revocation.Receipts = append(slices.Clone(revocation.Receipts), r.receipt(34, ordinary))
+	}},
 	{name: "lock revoked", promise: AnnouncedRollback, rule: "something locked was revoked", inRecords: func(r *run) {
 		r.fault("isolate", 30, 40, "v0", "v1")
 		shown := r.event(2, api.EventPartial, 33)
@@ -202,6 +227,11 @@ var answerPlants = []plant{
 	{name: "false receipt", promise: Durable, rule: "a receipt is not in the chain at its place", inRecords: func(r *run) {
 		id := r.pay(33, 0, 5).ID
 		r.answer(40, 0, history.Reply{ID: id, State: api.StateFinal, Receipt: &history.Receipt{ID: id, Seq: 33, Outcome: chain.Paid}})
+	}},
+	{name: "decline called paid", promise: SoundLedger, rule: "an outcome differs from the model's", inRecords: func(r *run) {
+		receipt := r.receipt(33, overdraft)
+		receipt.Outcome, receipt.Reason = chain.Paid, 0
+		r.answer(40, 0, history.Reply{ID: receipt.ID, State: api.StateFinal, Receipt: &receipt})
 	}},
 	{name: "early final", promise: Durable, rule: "an open block was called final", inRecords: func(r *run) {
 		r.answer(34, 0, history.Reply{ID: r.receipt(33, ordinary).ID, State: api.StateFinal, Receipt: new(r.receipt(33, ordinary))})
@@ -245,6 +275,13 @@ var answerPlants = []plant{
 	{name: "good signature refused", promise: HonestRefusals, rule: "a valid payment was refused as invalid", inRecords: func(r *run) {
 		r.fault("kill", 30, 40, "v0")
 		r.refuse(33, api.Refusef(api.CodeBadSignature, "no"))
+	}},
+	{name: "early expiry", promise: HonestRefusals, rule: "a valid payment was refused as invalid", also: Verdicts, inRecords: func(r *run) {
+		send := r.refuse(33, api.Refusef(api.CodeExpired, "no"))
+		send.ID = r.pay(100, 0, 6).ID
+	}},
+	{name: "good act refused", promise: HonestRefusals, rule: "a valid payment was refused as invalid", inRecords: func(r *run) {
+		r.refuse(33, api.Refusef(api.CodeActVersionUsed, "no"))
 	}},
 	{name: "no hint", promise: HonestRefusals, rule: "an error does not say how to retry", inRecords: func(r *run) {
 		r.refuse(33, api.Refusef(api.CodeOverloaded, "full"))

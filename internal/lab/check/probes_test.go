@@ -25,6 +25,14 @@ func (r *run) prove() *api.Payment {
 	return &proven.Result
 }
 
+// proveBalance adds a true balance with its proof.
+func (r *run) proveBalance() *chain.BalanceProof {
+	b := r.balance("r9", 40, 30)
+	b.Result.Level, b.Result.Proof, r.proof.Anchor = chain.Final, &r.proof, *r.partial(35).Anchor
+	r.add(b)
+	return b.Result.Proof
+}
+
 // govern adds the true governance state.
 func (r *run) govern() *chain.Governance {
 	state := r.network.OpeningGovernance()
@@ -32,10 +40,20 @@ func (r *run) govern() *chain.Governance {
 	return state
 }
 
-// hang leaves subscriber 0 without any event after partial block 20, until it leaves so much later.
+// hang leaves a new subscriber without any event after partial block 20, until it leaves so much later.
 func (r *run) hang(silence time.Duration) {
 	r.add(&history.Subscribed{Exchange: exchange("r8", 20), Subscriber: 8, Result: api.Subscription{AsOf: r.asOf(20)}})
 	r.add(&history.Unsubscribed{Subscriber: 8, At: timeOf(20).Add(silence)})
+}
+
+// standStill gives a new subscriber only stale heartbeats for 9 s, and has its node answer as of a partial block meanwhile.
+func (r *run) standStill(asOf uint64) {
+	tip := api.Status{Locked: r.asOf(asOf).Position, Final: r.asOf(asOf).Position, AsOf: r.asOf(asOf)}
+	tip.AsOf.Stale = true
+	r.add(&history.Subscribed{Exchange: exchange("r7", 20), Subscriber: 7, Params: api.SubscribeParams{FromSeq: 21}, Result: api.Subscription{AsOf: tip.AsOf}})
+	r.add(&history.Tip{Exchange: exchange("r7", 40), Result: tip})
+	r.add(&history.Event{Subscriber: 7, At: timeOf(109), Type: api.EventHeartbeat, Position: r.asOf(20).Position, Stale: true})
+	r.add(&history.Unsubscribed{Subscriber: 7, At: timeOf(110)})
 }
 
 // answerAfterWipe adds an answer that calls itself stale, from a node that has lost its disk.
@@ -53,6 +71,8 @@ func (r *run) refuseAsOverloaded() {
 func TestTrueAnswersToProbesPass(t *testing.T) {
 	r := newRun().play()
 	r.prove()
+	r.proveBalance()
+	r.standStill(20)
 	r.govern()
 	r.add(&history.Evidence{Exchange: exchange("r9", 40)})
 	r.hang(time.Second)
@@ -63,6 +83,29 @@ func TestTrueAnswersToProbesPass(t *testing.T) {
 	r.refuseAsOverloaded()
 	if report := r.check(t, Limits{Strict: true}); len(report.Violations) > 0 || report.Figures.Proofs != 1 {
 		t.Fatal(report)
+	}
+}
+
+// A host that loses power closes no connection, so its subscribers hear nothing long after it is back.
+func TestALossOfPowerOnAllExplainsASilence(t *testing.T) {
+	r := newRun().play()
+	r.fault("reboot", 21, 22, "v0", "v1", "v2", "v3", "r8")
+	r.hang(9 * time.Second)
+	if report := r.check(t, Limits{Strict: true}); len(report.Violations) > 0 {
+		t.Fatal(report)
+	}
+}
+
+func TestAnAlteredGenesisDoesNotPass(t *testing.T) {
+	for name, alter := range map[string]func(*chain.Genesis){
+		"supply":    func(g *chain.Genesis) { g.Supply++ },
+		"operators": func(g *chain.Genesis) { g.Operators = append(g.Operators, chain.NewKey([32]byte{1}).Public()) },
+	} {
+		r := newRun().play()
+		alter(&r.network.Genesis)
+		if report, err := Files(t.Context(), []string{r.save(t, r.records)}, Limits{}); err == nil && len(report.Violations) == 0 {
+			t.Errorf("another %s passes", name)
+		}
 	}
 }
 
@@ -81,11 +124,7 @@ var probePlants = []plant{
 	{name: "false time of a receipt", promise: SoundLedger, rule: "a receipt differs from the signed payment", inRecords: func(r *run) {
 		r.prove().Receipt.Time += 500
 	}},
-	{name: "false proof of a balance", promise: SoundLedger, rule: "a balance's proof is false", inRecords: func(r *run) {
-		b := r.balance("r9", 40, 40)
-		b.Result.Proof = &chain.BalanceProof{Anchor: *r.partial(35).Anchor}
-		r.add(b)
-	}},
+	{name: "false proof of a balance", promise: SoundLedger, rule: "a balance's proof is false", inRecords: func(r *run) { r.proveBalance().State.Accounts++ }},
 	{name: "false held amount", promise: SoundLedger, rule: "a balance differs from the model's", inRecords: func(r *run) {
 		find(r, func(b *history.Balance) bool { return b.Result.AsOf.Seq == 40 }).Result.Held++
 	}},
@@ -99,6 +138,11 @@ var probePlants = []plant{
 	}},
 	{name: "stream that hangs for good", promise: HonestStream, rule: "a stream fell silent", inRecords: func(r *run) { r.hang(9 * time.Second) }},
 	{name: "stream that hangs briefly", promise: HonestStream, rule: "a stream fell silent", tolerable: true, inRecords: func(r *run) { r.hang(2 * time.Second) }},
+	{name: "stream that hangs beside faults of others", promise: HonestStream, rule: "a stream fell silent", inRecords: func(r *run) {
+		r.fault("kill", 21, 100, "v0", "r1")
+		r.hang(9 * time.Second)
+	}},
+	{name: "stream that stands still", promise: HonestStream, rule: "a stream stopped short of its node", tolerable: true, inRecords: func(r *run) { r.standStill(35) }},
 	{name: "stale and pending", promise: Verdicts, rule: "a stale node did not say unknown", inRecords: func(r *run) {
 		r.answer(40, 0, history.Reply{ID: r.pay(33, 0, 5).ID, State: api.StatePending})
 		find(r, func(*history.Answer) bool { return true }).Reply.AsOf.Stale = true

@@ -35,6 +35,8 @@ type run struct {
 	receipts [][]chain.Receipt
 	balances []chain.Amount // of the first payer
 	records  []history.Record
+	// proof is that of the first payer's balance after partial block 30, without its anchor.
+	proof chain.BalanceProof
 }
 
 const (
@@ -121,7 +123,11 @@ func (r *run) buildChain() {
 		balance, _ := state.Balance(layer, r.payers[0].Public().Address())
 		if w.Closes {
 			state.Finalize(layer)
-			root, _ = state.Root(w.Hash)
+			var parts chain.State
+			if root, parts = state.Root(w.Hash); seq == 30 {
+				r.proof, _ = state.Prove(r.payers[0].Public().Address())
+				r.proof.Page, r.proof.State = slices.Clone(r.proof.Page), parts
+			}
 		}
 		r.wholes, r.receipts, r.balances = append(r.wholes, w), append(r.receipts, receipts), append(r.balances, balance)
 	}

@@ -24,8 +24,8 @@ type stream struct {
 	lateHeartbeats, veryLateHeartbeats int
 	// fled is when it last left a node that a fault had struck.
 	fled time.Time
-	// heard is when its subscription began, or last had an event.
-	heard time.Time
+	// heard is when its subscription began, or last had an event. confirmed counts only locked and final events.
+	heard, confirmed time.Time
 }
 
 type shown struct {
@@ -59,7 +59,7 @@ func (h *host) subscribed(r *history.Subscribed) error {
 	if h.hindered(s.opened, r.Asked) {
 		s.fled = r.Answered
 	}
-	s.node, s.opened, s.filter, s.heard = r.Node, r.Exchange, h.newFilter(&r.Params), r.Answered
+	s.node, s.opened, s.filter, s.heard, s.confirmed = r.Node, r.Exchange, h.newFilter(&r.Params), r.Answered, r.Answered
 	s.lateHeartbeats, s.veryLateHeartbeats = 0, 0
 	h.checkAsOf(r.Exchange, r.Result.AsOf, chain.Provisional)
 	return nil
@@ -68,6 +68,7 @@ func (h *host) subscribed(r *history.Subscribed) error {
 func (h *host) unsubscribed(r *history.Unsubscribed) {
 	if s := h.streams[r.Subscriber]; s != nil {
 		h.checkSilence(s, r.At)
+		h.checkStandstill(s, r.At)
 	}
 }
 
@@ -154,6 +155,7 @@ func (h *host) confirm(s *stream, e *history.Event, level chain.Level) int {
 	const evidence = "%v was told that partial block %d is %v, with its head at %d"
 	h.checkPosition(s.node, e.At, e.Position, level)
 	h.checkSigned(s, e)
+	s.confirmed = e.At
 	i := s.find(e.Position)
 	switch seq, head := e.Position.Seq, s.head().Seq; {
 	case seq <= s.shown[0].Seq || level == chain.Locked && seq <= s.locked:

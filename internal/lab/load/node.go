@@ -43,6 +43,8 @@ func (e *Endpoint) dial(ctx context.Context) (*client.Conn, error) {
 
 // A node is the connections to one node from the clients at one site, and the load's opinion of that node's health.
 type node struct {
+	// probes counts those that had a purchase to ask about.
+	probes atomic.Uint64
 	Endpoint
 	*health
 	index int

@@ -95,9 +95,13 @@ func (l *Load) probe(ctx context.Context, n *node) {
 		Account: l.address([]uint32{about.payer, about.payee}[rand.IntN(2)]),
 		Level:   chain.Provisional + rand.N(chain.Final),
 	}
-	if rand.IntN(rareQuestions) == 0 {
-		question.NotBefore, question.Proof = status.AsOf.Seq+1, question.Level == chain.Final
-		l.askRarely(ctx, n, about.id)
+	turn := n.probes.Add(1) - 1
+	if turn%(2*rareQuestions) == 0 {
+		question.Level, question.Proof = chain.Final, true
+	}
+	if turn%rareQuestions == 0 {
+		question.NotBefore = status.AsOf.Seq + 1
+		defer l.askRarely(ctx, n, about.id) // Before the balance, it would give the node time to get there.
 	}
 	var balance api.Balance
 	if exchange, err := n.call(ctx, api.MethodBalance, question, &balance); err == nil {
@@ -105,18 +109,11 @@ func (l *Load) probe(ctx context.Context, n *node) {
 	}
 }
 
-// askRarely asks the questions whose answers are large.
+// askRarely asks the questions whose answers are large. The last can take seconds.
 func (l *Load) askRarely(ctx context.Context, n *node, id chain.ID) {
 	var payment api.Payment
 	if exchange, err := n.call(ctx, api.MethodPayment, api.PaymentParams{ID: id, Proof: true}, &payment); err == nil {
 		l.history.Write(&history.Proven{Exchange: exchange, Result: payment})
-	}
-	unsent := id // Nobody sent its neighbour, which lies on the same page.
-	unsent[11] ^= 1
-	var absence api.Absence
-	about := []chain.ID{id, unsent}[rand.IntN(2)]
-	if exchange, err := n.call(ctx, api.MethodAbsence, api.AbsenceParams{ID: about}, &absence); err == nil {
-		l.history.Write(&history.Absence{Exchange: exchange, ID: about, Result: absence})
 	}
 	var governance api.Governance
 	if exchange, err := n.call(ctx, api.MethodGovernance, nil, &governance); err == nil {
@@ -125,6 +122,13 @@ func (l *Load) askRarely(ctx context.Context, n *node, id chain.ID) {
 	var evidence api.EvidenceList
 	if exchange, err := n.call(ctx, api.MethodEvidence, nil, &evidence); err == nil {
 		l.history.Write(&history.Evidence{Exchange: exchange, Result: evidence})
+	}
+	unsent := id // Nobody sent its neighbour, which lies on the same page.
+	unsent[11] ^= 1
+	var absence api.Absence
+	about := []chain.ID{id, unsent}[rand.IntN(2)]
+	if exchange, err := n.call(ctx, api.MethodAbsence, api.AbsenceParams{ID: about}, &absence); err == nil {
+		l.history.Write(&history.Absence{Exchange: exchange, ID: about, Result: absence})
 	}
 }
 

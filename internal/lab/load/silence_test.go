@@ -64,7 +64,29 @@ func TestWalletsAndSubscribersLeaveSilentConnections(t *testing.T) {
 	if err := l.Close(); err != nil {
 		t.Fatal(err)
 	}
+	expectEnds(t, bytes.NewReader(record.Bytes()))
 	expectNoGaps(t, &record)
+}
+
+// expectEnds requires the end of every subscription, without which the checker sees no silence.
+func expectEnds(t *testing.T, record io.Reader) {
+	open := map[uint32]int{}
+	for entry, err := range history.Read(record, history.KindSubscribed, history.KindUnsubscribed) {
+		if err != nil {
+			t.Fatal(err)
+		}
+		switch entry := entry.(type) {
+		case *history.Subscribed:
+			open[entry.Subscriber]++
+		case *history.Unsubscribed:
+			open[entry.Subscriber]--
+		}
+	}
+	for subscriber, count := range open {
+		if count != 0 {
+			t.Errorf("%d subscriptions of subscriber %d have no end", count, subscriber)
+		}
+	}
 }
 
 func expectNoGaps(t *testing.T, record io.Reader) {
