@@ -308,6 +308,32 @@ func TestASlowPromptPaysALink(t *testing.T) {
 	})
 }
 
+// The device's clock is as wrong as the node's time, so only a final block can expose that.
+func TestALateTimeLetsNoAttemptOutlastAFence(t *testing.T) {
+	for _, late := range []time.Duration{9 * time.Second, chain.FenceLifetime} {
+		memnet.Run(t, late.String(), func(t *testing.T) {
+			f := startForgetful(t, 1000, rpc.Limits{})
+			link, began := f.sell(client.Sale{Amount: 10, Lifetime: day}), time.Now()
+			liar := f.altering(api.MethodStatus, func(result any) any {
+				if time.Since(began) < 5*time.Second {
+					result.(map[string]any)["slot"] = chain.SlotAt(time.Now().Add(f.Ahead + late))
+				}
+				return result
+			})
+			wallet, err := client.ConnectWithClocks(f.ctx, client.Config{DialContext: f.DialContext, URLs: []string{liar}}, func() (time.Time, time.Duration) {
+				return time.Now().Add(late), time.Since(began)
+			})
+			must(t, err)
+			defer wallet.Close()
+			must(t, errorOf(wallet.PayRequest(f.ctx, promptCounter{f.AccountKeys[0], new(sync.Map)}, link, client.PayOptions{OnAttempt: func(p client.Purchase) {
+				if left := time.Until(p.Expiry.Time()) - f.Ahead; left >= chain.FenceLifetime {
+					t.Errorf("an attempt has %v left", left)
+				}
+			}})))
+		})
+	}
+}
+
 func TestALinkWaitsUntilTheTimeIsProven(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		f := startForgetful(t, 1000, rpc.Limits{})

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -234,4 +235,88 @@ func TestAnotherBranchCannotMakeAPaidRequestExpired(t *testing.T) {
 			must(t, err)
 		})
 	}
+}
+
+// A countedConn holds one of a token's places until it is closed.
+type countedConn struct {
+	net.Conn
+	release func()
+}
+
+func (c countedConn) Close() error {
+	c.release()
+	return c.Conn.Close()
+}
+
+func TestWaitsForRequestsLeaveAConnectionForTheirProofsAfterABreak(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := start(t, 1)
+		f.Run()
+		places, opened := make(chan struct{}, 2), make(chan net.Conn, 100)
+		shop, err := client.Connect(f.ctx, client.Config{URLs: f.URLs(), DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+			select {
+			case places <- struct{}{}:
+			default:
+				return nil, errors.New("too many connections")
+			}
+			conn, err := f.DialContext(ctx, network, address)
+			counted := countedConn{conn, sync.OnceFunc(func() { <-places })}
+			if err != nil {
+				counted.release()
+				return nil, err
+			}
+			opened <- counted
+			return counted, nil
+		}})
+		must(t, err)
+		defer shop.Close()
+		ctx, cancel := context.WithTimeout(f.ctx, 20*time.Second)
+		defer cancel()
+		requests, results := []chain.Request{f.request(1), f.request(2)}, make(chan error, 2)
+		for _, request := range requests {
+			go func() {
+				_, err := shop.AwaitRequest(ctx, request, chain.Locked)
+				results <- err
+			}()
+		}
+		time.Sleep(2 * time.Second)
+		for range len(opened) {
+			_ = (<-opened).Close()
+		}
+		time.Sleep(3 * time.Second)
+		for _, request := range requests {
+			_, err := f.tap(request.String(), 0)
+			must(t, err)
+		}
+		must(t, errors.Join(<-results, <-results))
+	})
+}
+
+func TestAWaitForARequestReplacesASharedConnectionThatEndedSilently(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := start(t, 1)
+		f.Run()
+		cord := rpctest.NewCord(f.ctx, f.net, f.Nodes[0].URL)
+		var dials atomic.Int32
+		shop, err := client.Connect(f.ctx, client.Config{URLs: []string{cord.URL}, DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+			dials.Add(1)
+			return f.DialContext(ctx, network, address)
+		}})
+		must(t, err)
+		defer shop.Close()
+		ctx, cancel := context.WithTimeout(f.ctx, 20*time.Second)
+		defer cancel()
+		request, result := f.request(1), make(chan error, 1)
+		go func() {
+			_, err := shop.AwaitRequest(ctx, request, chain.Locked)
+			result <- err
+		}()
+		time.Sleep(2 * time.Second)
+		cord.Silence()
+		time.Sleep(6 * time.Second)
+		before := dials.Load()
+		_, err = f.tap(request.String(), 0)
+		must(t, errors.Join(err, <-result))
+		equal(t, dials.Load(), before) // By now other waits could have taken every place.
+	})
 }

@@ -276,3 +276,20 @@ func TestAnEarlierBuildIsToldOfNoAnchor(t *testing.T) {
 		c.expect(c.nodes[0].heard[1].report.Anchored == told, "a build of version %d is told: %t", protocol, !told)
 	}
 }
+
+func TestCrashesJustAsANeededNewcomerRejoinsNeedNoOrder(t *testing.T) {
+	t.Parallel()
+	c := anchoredCluster(t, 3)
+	key, memory := c.NewValidatorKey(), new(store.Memory)
+	c.expect(c.propose(c.nodes[0], 1, chain.Edit{Kind: chain.AddValidator, Validator: 3, Key: key.Public(), Address: "h:1"}) == nil, "the act was refused")
+	c.lose = func(p packet) bool { return p.to == 3 }
+	c.untilEpoch(1)
+	c.check(c.open(store.New(memory)).Epochs.Learn(c.nodes[0].Network.ProofsAfter(0)...))
+	c.ValidatorKeys, c.nodes, c.lose = append(c.ValidatorKeys[:3:3], key), append(c.nodes, nil), nil
+	c.until("the newcomer has rejoined", c.start(3, memory).election.Rejoined)
+	c.nodes[0].dead = true
+	for _, n := range c.nodes[1:] {
+		c.restartProcess(n)
+	}
+	c.expectProgress()
+}

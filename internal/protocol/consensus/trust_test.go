@@ -333,8 +333,11 @@ func TestAKeyThatComesLateFromAStandInLeavesTheDiskOld(t *testing.T) {
 // Four validators become seven. Then all but two have empty disks. Only the newcomers' anchors know whether they have voted.
 func TestNewcomersCountAsLostDisksOnlyIfTheyMayHaveVoted(t *testing.T) {
 	t.Parallel()
-	for _, voted := range []bool{false, true} {
-		c := anchoredCluster(t, 4)
+	for _, test := range []struct{ anchors, voted bool }{{false, false}, {false, true}, {true, false}, {true, true}} {
+		c, voted := newCluster(t, 4), test.voted
+		if test.anchors {
+			c = anchoredCluster(t, 4)
+		}
 		var edits []chain.Edit
 		for v := chain.Validator(4); v < 7; v++ {
 			key := c.NewValidatorKey()
@@ -358,7 +361,7 @@ func TestNewcomersCountAsLostDisksOnlyIfTheyMayHaveVoted(t *testing.T) {
 			c.run(5 * time.Second)
 			c.lose = nil
 		}
-		if startEmpty(2); !voted { // Nothing is lost then.
+		if startEmpty(2); !voted && test.anchors { // Nothing is lost then.
 			c.expectProgress()
 		} else {
 			c.expectHalt(c.nodes[2:]...)

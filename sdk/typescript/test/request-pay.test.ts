@@ -170,4 +170,24 @@ test("a wallet is told of the request, and not of one attempt", { timeout: 180_0
     assert.equal((await client.payRequest(rich, request)).id, paid.id);
     assert.equal((await client.payRequest(rich, plain)).id, retried.id);
   });
+
+  // This is last, since the shop's client may hear the lie too.
+  await t.test("a late time lets no attempt outlast a fence, although the device's clock agrees with it", async (t) => {
+    const link = client.newRequest({ payee, amount: 10n, lifetimeMs: 86_400_000 });
+    const [fenceMs, { now }, { call }] = [90_000, Date, Connection.prototype];
+    let lateMs = fenceMs;
+    t.mock.method(Date, "now", () => now() + fenceMs);
+    t.mock.method(Connection.prototype, "call", async function (this: Connection, ...asked: Parameters<typeof call>) {
+      const answer: any = await call.apply(this, asked);
+      return asked[0] === "kestrel_status" ? { ...answer, slot: answer.slot + lateMs / 500 } : answer;
+    });
+    const wallet = await sdk.Client.connect({ urls: devnet.validators });
+    t.after(() => wallet.close());
+    assert.ok((await wallet.time()) - now() > 60_000, "the wallet did not take the late time");
+    const leftMs: number[] = [];
+    const onAttempt = ({ expiry }: sdk.Purchase) => leftMs.push(expiry * 1000 - now());
+    setTimeout(() => (lateMs = 0), 1000);
+    await wallet.payRequest(rich, link, { onAttempt, signal: AbortSignal.timeout(30_000) });
+    assert.ok(leftMs.length > 0 && Math.max(...leftMs) < fenceMs, `the attempts had ${leftMs} ms left`);
+  });
 });
