@@ -137,6 +137,9 @@ func (c *Client) CancelPayment(ctx context.Context, key Signer, request chain.Re
 // CancelPurchase is [Client.CancelPayment] for a use of a reusable request, which OnAttempt was given. Its results are those of
 // [Client.Pay]: the receipt if the purchase was paid after all, and otherwise a *[DeclinedError].
 func (c *Client) CancelPurchase(ctx context.Context, key Signer, purchase Purchase, level chain.Level) (Receipt, error) {
+	if err := purchase.CheckSaved(); err != nil {
+		return Receipt{}, &UndecidedError{ID: purchase.SavedID, Cause: err}
+	}
 	if purchase.Sale().Fence == 0 || purchase.Salt.MarksRequest() {
 		return Receipt{}, &UndecidedError{ID: purchase.ID(), Cause: errors.New("only a use of a reusable request that names a fence can be called off: wait for its receipt or its expiry")}
 	}
@@ -151,7 +154,7 @@ func (c *Client) CancelPurchase(ctx context.Context, key Signer, purchase Purcha
 // withdraw puts up a fence before a printed code's purchase.
 func (c *Client) withdraw(ctx context.Context, key Signer, purchase Purchase) error {
 	now, err := c.Time(ctx)
-	if err := cmp.Or(err, purchase.CheckSaved()); err != nil {
+	if err != nil {
 		return err
 	}
 	plain := chain.Purchase{

@@ -43,12 +43,14 @@ func TestASavedPurchaseIsCheckedAgainstItsID(t *testing.T) {
 		must(t, json.Unmarshal(decomposed(saved), &altered))
 		failures := []error{
 			errorOf(f.Pay(f.ctx, key, altered, chain.Final)), errorOf(altered.Save()), errorOf(client.SignOffline(f.ctx, key, altered, 0)),
+			errorOf(f.CancelPurchase(f.ctx, key, altered, chain.Final)),
 		}
 		for _, err := range f.Track(f.ctx, key, altered) {
 			failures = append(failures, err)
 		}
 		for _, err := range failures {
-			if !errors.Is(err, client.ErrAltered) || client.SafeToPayAfresh(err) {
+			undecided, named := errors.AsType[*client.UndecidedError](err)
+			if !errors.Is(err, client.ErrAltered) || client.SafeToPayAfresh(err) || named && undecided.ID != purchase.ID() {
 				t.Errorf("got %v", err)
 			}
 		}

@@ -443,6 +443,7 @@ export class Client {
   /** Is `cancelPayment` for a use of a reusable request, which `onAttempt` was given. It ends as `pay` does. */
   async cancelPurchase(key: Signer, purchase: Purchase, options: LevelOptions = {}): Promise<ProvenReceipt> {
     const { signal } = checkMembers(options, LEVEL_OPTIONS);
+    checkSaved(purchase);
     if (!this.#parentOf(purchase)) await withdraw(this, key, purchase, signal);
     return this.pay(key, purchase, options); // That can no longer pay it, and gets its decline proven.
   }

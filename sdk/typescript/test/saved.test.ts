@@ -16,6 +16,7 @@ test("terms that a store has changed are refused", async (t) => {
   const altered = decomposed(client.prepare({ payer: key.address, payee, amount: 30n, reference: "café" }));
   await assert.rejects(client.pay(key, altered), sdk.AlteredError);
   await assert.rejects(client.track(key, altered).next(), sdk.AlteredError);
+  await assert.rejects(client.cancelPurchase(key, altered), sdk.AlteredError);
   await assert.rejects(sdk.signOffline(key, altered, [0]), sdk.AlteredError);
 
   const original = client.newRequest({ payee, amount: 30n, reference: "café" });
