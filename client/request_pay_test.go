@@ -308,29 +308,45 @@ func TestASlowPromptPaysALink(t *testing.T) {
 	})
 }
 
+// A fenceWatcher fails the test if it is asked to sign what could outlast a fence.
+type fenceWatcher struct {
+	client.Signer
+	f *fixture
+}
+
+func (w fenceWatcher) SignPayment(payment *chain.Payment) error {
+	if left := time.Until(payment.Expiry.Time()) - w.f.Ahead; left >= chain.FenceLifetime {
+		w.f.t.Errorf("an attempt has %v left", left)
+	}
+	return w.Signer.SignPayment(payment)
+}
+
 // The device's clock is as wrong as the node's time, so only a final block can expose that.
 func TestALateTimeLetsNoAttemptOutlastAFence(t *testing.T) {
 	for _, late := range []time.Duration{9 * time.Second, chain.FenceLifetime} {
-		memnet.Run(t, late.String(), func(t *testing.T) {
-			f := startForgetful(t, 1000, rpc.Limits{})
-			link, began := f.sell(client.Sale{Amount: 10, Lifetime: day}), time.Now()
-			liar := f.altering(api.MethodStatus, func(result any) any {
-				if time.Since(began) < 5*time.Second {
-					result.(map[string]any)["slot"] = chain.SlotAt(time.Now().Add(f.Ahead + late))
+		for _, subject := range []string{"link", "hold"} {
+			memnet.Run(t, subject+" "+late.String(), func(t *testing.T) {
+				f := startForgetful(t, 1000, rpc.Limits{})
+				link, hold, began := f.sell(client.Sale{Amount: 10, Lifetime: day}), f.placeHold(), time.Now()
+				liar := f.altering(api.MethodStatus, func(result any) any {
+					if time.Since(began) < 5*time.Second {
+						result.(map[string]any)["slot"] = chain.SlotAt(time.Now().Add(f.Ahead + late))
+					}
+					return result
+				})
+				misled, err := client.ConnectWithClocks(f.ctx, client.Config{DialContext: f.DialContext, URLs: []string{liar}}, func() (time.Time, time.Duration) {
+					return time.Now().Add(late), time.Since(began)
+				})
+				must(t, err)
+				defer misled.Close()
+				if key := (fenceWatcher{f.AccountKeys[1], f}); subject == "link" {
+					_, err = misled.PayRequest(f.ctx, key, link, client.PayOptions{})
+				} else {
+					_, err = misled.Capture(f.ctx, key, nil, client.Capture{Hold: hold, Amount: 40}, chain.Final)
 				}
-				return result
+				must(t, err)
 			})
-			wallet, err := client.ConnectWithClocks(f.ctx, client.Config{DialContext: f.DialContext, URLs: []string{liar}}, func() (time.Time, time.Duration) {
-				return time.Now().Add(late), time.Since(began)
-			})
-			must(t, err)
-			defer wallet.Close()
-			must(t, errorOf(wallet.PayRequest(f.ctx, promptCounter{f.AccountKeys[0], new(sync.Map)}, link, client.PayOptions{OnAttempt: func(p client.Purchase) {
-				if left := time.Until(p.Expiry.Time()) - f.Ahead; left >= chain.FenceLifetime {
-					t.Errorf("an attempt has %v left", left)
-				}
-			}})))
-		})
+		}
 	}
 }
 

@@ -264,11 +264,14 @@ func TestALaneRefusesAChangeThatWouldEndSealingUnlessTheActSaysSo(t *testing.T) 
 		validators int
 		// forgets has validator 1 run on without its note, so that it is in touch but cannot hand over.
 		forgets, endSealing, refused bool
+		// hasty acts before anybody can see that sealing has paused.
+		hasty bool
 	}{
-		"three of four can hand over": {validators: 4},
-		"two of three can":            {validators: 3, refused: true},
-		"two of four can":             {validators: 4, forgets: true, refused: true},
-		"the act says so":             {validators: 3, endSealing: true},
+		"three of four can hand over":  {validators: 4},
+		"two of three can":             {validators: 3, refused: true},
+		"two of three, since a moment": {validators: 3, hasty: true, refused: true},
+		"two of four can":              {validators: 4, forgets: true, refused: true},
+		"the act says so":              {validators: 3, endSealing: true},
 	} {
 		memnet.Run(t, name, func(t *testing.T) {
 			n := newSealingNetwork(t, c.validators)
@@ -281,7 +284,9 @@ func TestALaneRefusesAChangeThatWouldEndSealingUnlessTheActSaysSo(t *testing.T) 
 				})
 				n.start(1)
 			}
-			time.Sleep(10 * time.Second)
+			if time.Sleep(time.Second); !c.hasty {
+				time.Sleep(9 * time.Second)
+			}
 			n.Slot = chain.SlotAt(time.Now())
 			change := &chain.SetValidators{GiveUpHistory: true, EndSealing: c.endSealing, NewEpoch: chain.NewEpoch{
 				Epoch: 1, Protocol: chain.LatestProtocol, Succession: chain.SuccessionHash(nil), Edits: []chain.Edit{{Kind: chain.RemoveValidator, Validator: 2}},

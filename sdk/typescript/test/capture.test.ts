@@ -105,6 +105,13 @@ test("a capture's decline is safe only if it fences", async () => {
   await assert.rejects(capture({ ...fenced, ...declining("overtaken") }, { all: true }), sdk.UndecidedError);
 });
 
+test("a capture that names a fence is not signed until the time is proven", async () => {
+  const unproven = new Error("no final block is near the time");
+  const timekeeper = { beginProof() {}, awaitProof: () => Promise.reject(unproven) };
+  const script = { hold: async () => untouched, wait: async () => placed, ...declining("payer_frozen"), timekeeper };
+  await assert.rejects(capture(script, { all: true }), (error: Error) => (error.cause ?? error) === unproven);
+});
+
 test("a capture at sealed waits for the seal of a no", async () => {
   const timeout = new Error("no seal came in time");
   await assert.rejects(
