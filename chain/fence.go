@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"bytes"
 	"errors"
 	"time"
 )
@@ -47,8 +48,14 @@ func fenceKey(account *Address, subject Hash) RecordKey {
 }
 
 func codeFenceKey(payer, payee Address, reference string) RecordKey {
-	code := TagCode.Sum(payee[:], []byte(reference))
-	return CodeFencesTable.Key(payer[:], code[4:20])
+	shop, code := TagCode.Sum(payee[:]), TagCode.Sum(payee[:], []byte(reference))
+	return CodeFencesTable.Key(payer[:], shop[:8], code[:8])
+}
+
+// IsFenceAt reports whether the key is that of a fence at one of a payee's printed codes.
+func (k RecordKey) IsFenceAt(payee Address) bool {
+	shop := TagCode.Sum(payee[:])
+	return k.Table() == CodeFencesTable && len(k.Bytes()) > len(payee) && bytes.HasPrefix(k.Bytes()[len(payee):], shop[:8])
 }
 
 // FenceKey names the record of the fence for a payer's attempts at the request.

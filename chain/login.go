@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/hex"
 	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -71,15 +72,32 @@ func CheckReader(state View, account, key Address, now Expiry) Denial {
 
 // CheckLaterReader is [CheckReader] for the state of an earlier second, as on a chain that has halted or ended. Keys go on expiring.
 func CheckLaterReader(state View, second Expiry, account, key Address, now Expiry) Denial {
+	granted, stopped, found := readersGrant(state, second, account, key)
+	if !found {
+		return KeyUnknown
+	}
+	return granted.CheckReader(stopped, now)
+}
+
+// MayReadFence reports whether a key that can pay only listed payees may read the fence at a printed code of one of them. It cannot pay there otherwise.
+func MayReadFence(state View, second Expiry, fence RecordKey, key Address, now Expiry) bool {
+	account, _ := fence.Account()
+	granted, stopped, found := readersGrant(state, second, account, key)
+	return found && granted.IsListed(MayPay, stopped, now) && slices.ContainsFunc(granted.Payees, fence.IsFenceAt)
+}
+
+func readersGrant(state View, second Expiry, account, key Address) (_ Grant, stopped, found bool) {
 	r := Receipt{Purchase: Purchase{Payer: account}}
 	if key != account {
 		r.Signer = key
 	}
 	granted, found, stopped := keys{View: state, now: second}.signer(&r)
-	if !found {
-		return KeyUnknown
-	}
-	return granted.CheckReader(stopped, now)
+	return granted.Grant, stopped, found
+}
+
+// IsListed reports whether the key can use a right now, and only its list of payees keeps it from reading the account.
+func (g *Grant) IsListed(right Rights, stopped bool, now Expiry) bool {
+	return g.Rights&right != 0 && g.CheckReader(stopped, now) == KeyLacksRight
 }
 
 // CheckReader is [CheckReader] for a key that the account has.

@@ -13,7 +13,6 @@ import (
 	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/internal/lab/chaintest"
-	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/lab/rpctest"
 	"kestrel/internal/node/rpc"
@@ -370,19 +369,24 @@ func TestASuccessorKeepsAHoldsFenceAndCancellingThereOnlyTellsWhatWasKept(t *tes
 	})
 }
 
-func TestKnownIssueAKeyWithPayeesCannotReadAPrintedCodesFenceAtPrivateNodes(t *testing.T) {
-	var undecided bool
+func TestAKeyWithPayeesReadsOnlyTheFencesOfTheirCodesAtPrivateNodes(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		f, phone := startWithholding(t), chain.NewKey([32]byte{9, 9})
 		f.Client = f.anotherClient()
 		must(t, errorOf(f.AuthorizeKey(f.ctx, f.AccountKeys[0], phone.Account(), chain.Grant{Rights: chain.MayPay, Payees: []chain.Address{cafe}}, chain.Final)))
-		code := f.sell(client.Sale{Amount: chaintest.Funds + 1, Reusable: true})
-		pay := func() error {
-			return errorOf(f.anotherClient().PayRequest(f.ctx, client.OnBehalfOf(f.Address(0), phone), code, client.PayOptions{}))
-		}
+		code, key := f.sell(client.Sale{Amount: chaintest.Funds + 1, Reusable: true}), client.OnBehalfOf(f.Address(0), phone)
+		pay := func() error { return errorOf(f.anotherClient().PayRequest(f.ctx, key, code, client.PayOptions{})) }
 		equal(t, declinedFor(pay()), chain.InsufficientFunds)
 		f.topUp()
-		_, undecided = errors.AsType[*client.UndecidedError](pay())
+		must(t, pay())
+
+		elsewhere := code
+		elsewhere.Payee = f.Address(1)
+		for _, private := range []chain.RecordKey{elsewhere.FenceKey(f.Address(0)), code.FenceKey(f.Address(1)), chain.KeyringKey(f.Address(0))} {
+			_, err := f.Records(client.ReadAs(f.ctx, key), chain.Final, private)
+			if refusal, ok := errors.AsType[*api.Error](err); !ok || refusal.Code != api.CodeForbidden {
+				t.Errorf("reading %v gives %v", private, err)
+			}
+		}
 	})
-	knownissue.Expect(t, "its next payment is undecided", undecided)
 }

@@ -57,7 +57,10 @@ So a sale pays about 0.4 µs of one core for two look-ups that find nothing: the
 
 - Whether a brief request's first decline is the call's own is judged by the chain's time and the device's clock. A lying node together with a slow clock can pass an old one off as new.
 - A link or a capture waits for a proof of the chain's time, so that it cannot outlast a fence. A printed code does not, since that would cost a first tap a round trip. A lying node together with a clock that is over 30 s fast can stretch its attempt.
-- At private nodes, a key with a list of payees cannot read a printed code's fence. After a decline its calls at that code are undecided for up to 90 s.
+
+A key with a list of payees cannot read its account, so at first it could not read a printed code's fence at private nodes, and was undecided there for 90 s after a decline.
+Showing it all the account's fences would have told a mandate's holder where else the account was declined. So the record's key now begins with a hash of the payee, and a node shows
+such a key only the fences at its own payees. An attempt there would tell it as much, by being overtaken.
 
 ## Refunds were left out
 

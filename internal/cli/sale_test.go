@@ -11,7 +11,6 @@ import (
 	"testing"
 
 	"kestrel/client"
-	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/state/keyfile"
 )
 
@@ -136,11 +135,21 @@ func TestAKeyWithPayeesRepeatsACaptureAtAPrivateIndex(t *testing.T) {
 	s.expect(capture, 0, `^Captured `)
 }
 
-func TestKnownIssueAKeyWithPayeesCannotRefundAtAPrivateIndex(t *testing.T) {
+func TestAKeyWithPayeesRefundsThemAtAPrivateIndexAndReadsNoMore(t *testing.T) {
 	s := newShop(t)
-	s.expect("key authorize "+s.key+" --key TILL NODE --may refund --to "+s.Address(0).String(), 0, "")
 	private := s.shop("--database KEY.private.db --open-to payers --access " + os.DevNull)
-	sale := private.sell("--amount 5")
-	err := run(t.Context(), s.args("refund --all --key KEY --from SHOP --timeout 2m --index "+private.index.URL+" "+sale.ID.String()), io.Discard)
-	knownissue.Expect(t, "the index refuses the key", isKeyRefused(err))
+	sale, index := private.sell("--amount 5"), " --index "+private.index.URL
+	refuse := func(command string) {
+		t.Helper()
+		if err := run(t.Context(), s.args(command+index), io.Discard); !isKeyRefused(err) {
+			t.Errorf("%s: %v", command, err)
+		}
+	}
+	refund := "refund --all --key KEY --from SHOP --timeout 2m " + sale.ID.String()
+	for _, grant := range []string{"--may pay --to " + s.Address(0).String(), "--may refund --to " + s.Address(2).String()} {
+		s.expect("key authorize "+s.key+" --key TILL NODE "+grant, 0, "")
+		refuse(refund)
+	}
+	s.expect("key authorize "+s.key+" --key TILL NODE --may refund --to "+s.Address(0).String(), 0, "")
+	s.expect(refund+index, 0, "")
 }

@@ -25,6 +25,8 @@ const (
 	public
 	// payers are everybody, at an index that is open to them. The route must tell of one payment, named by what only those concerned can know.
 	payers
+	// refunders have a login by a key that may refund only listed payees. The route must tell no more than such a refund needs.
+	refunders
 	// anyone may call it at any index. The route must tell nothing of the chain or of the set-up.
 	anyone
 )
@@ -37,6 +39,8 @@ type grant struct {
 	holder *access.Holder
 	// named says that it may also see the one payment that it names.
 	named bool
+	// refunder, unless it is nil, is all that a key with a list of payees is given.
+	refunder *refunder
 	// caller is whose share the request uses.
 	caller caller
 	// token is the ID of the caller's entry in the access file, if it has one.

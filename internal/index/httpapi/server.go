@@ -162,12 +162,12 @@ func routes(config Config) map[string]route {
 	ask := func(plan planner) http.Handler { return plain(q.answer(plan)) }
 	manage := func(handle handler) http.Handler { return plain(w.checked(withoutParams(handle))) }
 	return map[string]route{
-		"GET /v1/status":                      {ask(q.status), public | tenants},
+		"GET /v1/status":                      {ask(q.status), public | tenants | refunders},
 		"GET /v1/search":                      {ask(q.search), public | tenants},
 		"GET /v1/request":                     {ask(q.request), public | tenants | payers},
 		"GET /v1/payments/{id}":               {ask(q.payment), public | tenants | payers},
 		"GET /v1/payments/{id}/refunds":       {ask(q.refunds), public | tenants | payers},
-		"GET /v1/payments/{id}/tally":         {ask(q.tally), public | tenants},
+		"GET /v1/payments/{id}/tally":         {ask(q.tally), public | tenants | refunders},
 		"GET /v1/holds/{id}":                  {ask(q.hold), public | tenants | payers},
 		"GET /v1/accounts/{account}/payments": {ask(q.history), public | tenants},
 		"GET /v1/accounts/{account}/totals":   {ask(q.totals), public | tenants},

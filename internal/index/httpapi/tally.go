@@ -20,6 +20,9 @@ func (q *queries) tally(p *params) query {
 		if err != nil {
 			return nil, err
 		}
+		if err := grantOf(ctx).refunder.check(payee, &original.Receipt.Receipt); err != nil {
+			return nil, err
+		}
 		if _, isPayee := original.PartFor(payee); !isPayee {
 			return nil, failure(api.IndexInvalid, "payee: the payment gave nothing to %v", payee)
 		}

@@ -35,7 +35,8 @@ func (l *Ledger) passCodesFence(p *chain.Payment, at Context, e *Effect) chain.R
 	if p.Details.IsZero() || saleOf(p).fence == 0 {
 		return 0
 	}
-	return l.passFence(p, codeFencesTable, sha256.Sum256(concat(uint8(52), p.Payee, []byte(p.Reference))), saleOf(p).fence, at, e)
+	shop, code := sha256.Sum256(concat(uint8(52), p.Payee)), sha256.Sum256(concat(uint8(52), p.Payee, []byte(p.Reference)))
+	return l.passFence(p, codeFencesTable, [32]byte(concat([4]byte{}, shop[:8], code[:20])), saleOf(p).fence, at, e)
 }
 
 func cancellationOf(p *chain.Payment) (c request, parts []part, nonce []byte) {

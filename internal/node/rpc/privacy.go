@@ -158,6 +158,8 @@ func (c *call) mayReadRecord(sight *sight, key chain.RecordKey, owner chain.Addr
 		return sight.check(owner)
 	case !named:
 		return needsAllAccounts(c)
+	case table == chain.CodeFencesTable && sight.hasFence(account, key):
+		return nil
 	case table == chain.KeyringsTable, table == chain.KeysTable:
 		if guardian := c.server.guardianOf(account); guardian != (chain.Address{}) && sight.has(guardian) {
 			return nil

@@ -140,6 +140,14 @@ func (s *sight) has(account chain.Address) bool {
 	return s.tokenCovers(account) || len(s.logins[account]) > 0 && s.checkLogins(account) == nil
 }
 
+// hasFence reports whether a login's key lists the payee at whose printed code one of its account's fences stands.
+func (s *sight) hasFence(account chain.Address, fence chain.RecordKey) bool {
+	now := s.server.slot().Second()
+	return slices.ContainsFunc(s.logins[account], func(login checkedLogin) bool {
+		return now < login.expiry && s.server.Replica.MayReadFence(fence, login.key, now)
+	})
+}
+
 // fixed returns the accounts that may be read now, as a test that a login's later end does not narrow, and those in doubt, as in [access.Holder.Coverage].
 // It fails if the viewer has shown a token or a login that is no good.
 func (s *sight) fixed() (sees, doubtful func(chain.Address) bool, _ *api.Error) {

@@ -25,6 +25,14 @@ func (r *Reader) CheckReader(account, key chain.Address, now chain.Expiry) chain
 	return chain.CheckLaterReader(stateAfter{r.ledger, tip.layer}, tip.Header.Slot.Second(), account, key, now)
 }
 
+// MayReadFence is [chain.MayReadFence], as the provisional chain stands.
+func (r *Reader) MayReadFence(fence chain.RecordKey, key chain.Address, now chain.Expiry) bool {
+	r.ledgerMu.RLock()
+	defer r.ledgerMu.RUnlock()
+	tip := r.published.Load().tip(chain.Provisional)
+	return chain.MayReadFence(stateAfter{r.ledger, tip.layer}, tip.Header.Slot.Second(), fence, key, now)
+}
+
 // stateAfter is the chain.View after one layer.
 type stateAfter struct {
 	ledger *ledger.Ledger

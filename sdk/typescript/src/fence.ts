@@ -31,7 +31,8 @@ export const refundFenceKey = (payment: Hex, payee: Address): Hex => keyIn(FENCE
 export function requestFenceKey(request: PaymentRequest, payer: Address): Hex {
   if (!isReusable(request)) return keyIn(FENCES_TABLE, payer, bytes32(requestId(request)));
   const code = hash(Tag.code, bytes20(request.payee), new TextEncoder().encode(request.reference));
-  return keyIn(CODE_FENCES_TABLE, payer, code);
+  const shop = hash(Tag.code, bytes20(request.payee));
+  return recordKey(CODE_FENCES_TABLE, bytes20(payer), shop.subarray(0, 8), code.subarray(0, 8));
 }
 
 /** Is a node's word, or a guess if none answers: a wrong one only gets the attempt declined as `overtaken`. */
