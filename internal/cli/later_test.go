@@ -23,9 +23,9 @@ func TestCommandsWaitOutAnIndexThatSaysLater(t *testing.T) {
 		body        string
 		code, calls int
 	}{
-		{paid, http.StatusTooManyRequests, "later", exitExpired, 3},
-		{paid, http.StatusBadGateway, "later", exitExpired, 3},
-		{paid, http.StatusServiceUnavailable, `{"error": {"reason": "unavailable"}}`, exitExpired, 3},
+		{paid, http.StatusTooManyRequests, "later", exitUndecided, 3},
+		{paid, http.StatusBadGateway, "later", exitUndecided, 3},
+		{paid, http.StatusServiceUnavailable, `{"error": {"reason": "unavailable"}}`, exitUndecided, 3},
 		{paid, http.StatusServiceUnavailable, `{"error": {"reason": "behind"}}`, exitStale, 1},
 		{paid, http.StatusInternalServerError, "broken", 1, 1},
 		{replay, http.StatusTooManyRequests, "later", 0, 3},
@@ -33,7 +33,7 @@ func TestCommandsWaitOutAnIndexThatSaysLater(t *testing.T) {
 	} {
 		var calls atomic.Int64
 		proxy := httptest.NewServer(http.HandlerFunc(func(out http.ResponseWriter, _ *http.Request) {
-			body := `{"state": "expired"}`
+			body := `{"state": "open"}`
 			if calls.Add(1) < 3 {
 				out.WriteHeader(c.status)
 				body = c.body

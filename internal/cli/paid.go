@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"time"
 
 	"kestrel/api"
 	"kestrel/chain"
@@ -17,14 +18,16 @@ type paidCommand struct {
 	Level   level           `default:"locked" placeholder:"LEVEL" help:"Count a payment once it is provisional, locked, final or sealed (default: ${default})."`
 	JSON    bool            `help:"Print JSON, with amounts in millionths."`
 	indexFlags
-	chainFlags
-	caFlags
+	clientFlags
 }
+
+// proofPatience is how long the nodes get to prove an expiry.
+const proofPatience = 15 * time.Second
 
 func (*paidCommand) Help() string {
 	return `It asks an index, and answers at once, however old the request is. If several payers have paid the request, it lists them all. Other payments to the shop cannot change the answer. To wait for the payment, and get its proof from a node, use 'kestrel receipt URI'.
 
-Exit codes: 0 paid or held; 4 expired unpaid, or its hold ended without a capture, after which the order may get a new request; 5 not paid yet; any other means that the index cannot know.`
+Exit codes: 0 paid or held; 4 expired unpaid, as a node has proven, after which the order may get a new request; 5 not paid yet, or unpaid only by the index's word, as when a hold has ended without a capture; any other means that the index cannot know.`
 }
 
 func (p *paidCommand) Run(ctx context.Context, out io.Writer) error {
@@ -42,12 +45,10 @@ func (p *paidCommand) Run(ctx context.Context, out io.Writer) error {
 	case api.RequestPaid:
 		text = describePaid(&status)
 		if endedUncaptured(&status) {
-			err = p.confirmEnd(ctx, index)
+			err = exitError{errors.New("the index says that the hold has ended and nothing was captured, but has no proof. Make another request for this order only if your own records agree"), exitUndecided}
 		}
 	case api.RequestExpired:
-		if err = (exitError{client.ErrRequestExpired, exitExpired}); status.Cancelled {
-			err = exitError{client.ErrRequestCancelled, exitExpired}
-		}
+		err = p.proveExpiry(ctx)
 	default:
 		err = exitError{errors.New("the request is not paid yet, but still can be, so make no other for this order"), exitUndecided}
 	}
@@ -59,17 +60,25 @@ func endedUncaptured(status *api.RequestStatus) bool {
 	return status.State == api.RequestPaid && status.Payment.Hold != nil && status.Payment.Hold.Released == status.Payment.Hold.Amount
 }
 
-// confirmEnd allows a new request only once the hold's end can no longer be revoked.
-func (p *paidCommand) confirmEnd(ctx context.Context, index *client.Index) error {
-	if chain.Level(p.Level) < chain.Locked {
-		locked, err := index.RequestStatus(ctx, p.Request.Request, chain.Locked)
-		if err != nil {
-			return explainIndex(err)
-		} else if !endedUncaptured(&locked) {
-			return exitError{errors.New("the hold's release is not locked yet, so make no other request for this order"), exitUndecided}
-		}
+// proveExpiry has the nodes confirm what the index has said.
+func (p *paidCommand) proveExpiry(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, proofPatience)
+	defer cancel()
+	p.hasIndex = true
+	c, err := p.connectFor(ctx, p.Request.Request)
+	if err == nil {
+		defer c.Close()
+		_, err = c.AwaitRequest(ctx, p.Request.Request, max(chain.Level(p.Level), chain.Locked))
 	}
-	return exitError{errors.New("the request's hold has ended, and nothing was captured"), exitExpired}
+	switch {
+	case err == nil:
+		err = errors.New("they prove that it was paid, as 'kestrel receipt' shows")
+	case errors.Is(err, client.ErrRequestExpired):
+		return exitError{err, exitExpired}
+	case errors.Is(err, client.ErrUnproven): // It has no proof, and the index is the second witness.
+		return exitError{client.ErrRequestExpired, exitExpired}
+	}
+	return exitError{fmt.Errorf("the index says that nobody has paid the request, but the nodes do not confirm that: %w\nMake no other request for this order until a --node that holds that time has", err), exitUndecided}
 }
 
 func describePaid(status *api.RequestStatus) string {

@@ -36,7 +36,7 @@ type payCommand struct {
 }
 
 func (*payCommand) Help() string {
-	return `Give a shop's request, or else --to and --amount. With a request, or with --purchase, the same command can be run again at any time and never pays twice. A request that was declined is tried again. Without either, or with a reusable code and no --purchase, each run is a new payment. If the nodes have pruned the purchase, an index is asked what became of it.
+	return `Give a shop's request, or else --to and --amount. With a request, or with --purchase, the same command can be run again at any time and never pays twice. A request that was declined is tried again. Without either, or with a reusable code and no --purchase, each run is a new payment. If the nodes have pruned the purchase, an index is asked whether it was paid.
 
 After an undecided run on a request, --cancel settles it without paying: it exits with 0 if that run has paid, and otherwise with 3.
 
@@ -166,7 +166,7 @@ func (r *payReport) conclude(err error) error {
 	if errors.Is(err, client.ErrUnproven) {
 		advice = "before you pay afresh, run this again with a second --node (or --parent-node, for an ended chain), or with an --index"
 	} else if isPruned(err) {
-		advice = "these nodes do not remember so far back. Before you pay afresh, run this again with an --index that holds that time, or with an archive as --node (or as --parent-node, for an ended chain)"
+		advice = "these nodes do not remember so far back. Before you pay afresh, run this again with an archive as --node (or as --parent-node, for an ended chain). An --index can only show that it was paid"
 	}
 	return exitError{fmt.Errorf("%w\nThe money may have moved: %s", err, advice), exitUndecided}
 }

@@ -26,6 +26,7 @@ func isPruned(err error) bool {
 }
 
 // recall replaces the nodes' error with the outcome that an index gives, unless that cannot tell either.
+// Its word that no money moved counts only as the second witness of an expiry that has no proof.
 func (r *payReport) recall(pruned error, flags *indexFlags, trust *caFlags, chainID chain.Hash, ask func(*client.Index) (*api.IndexedPayment, error)) error {
 	var payment *api.IndexedPayment
 	index, err := flags.openIndex(chainID, trust)
@@ -35,14 +36,18 @@ func (r *payReport) recall(pruned error, flags *indexFlags, trust *caFlags, chai
 	if _, superseded := errors.AsType[*client.SupersededError](err); err != nil && !superseded && !client.SafeToPayAfresh(err) && !errors.Is(err, client.ErrRequestExpired) {
 		return fmt.Errorf("%w\nThe index cannot tell either: %w", pruned, err)
 	}
-	if r.FromIndex = true; err != nil {
+	if err == nil && payment.Outcome != chain.Paid {
+		err = &client.DeclinedError{Receipt: unprovenReceipt(payment)}
+	}
+	r.FromIndex = true
+	switch expired := errors.Is(err, client.ErrExpired) || errors.Is(err, client.ErrRequestExpired); {
+	case err == nil:
+		r.ID, r.Receipt = payment.ID, new(unprovenReceipt(payment))
+		return nil
+	case expired && errors.Is(pruned, client.ErrUnproven):
 		return err
 	}
-	r.ID, r.Receipt = payment.ID, new(unprovenReceipt(payment))
-	if payment.Outcome != chain.Paid {
-		return &client.DeclinedError{Receipt: *r.Receipt}
-	}
-	return nil
+	return fmt.Errorf("%w\nThe index says, without a proof: %s", pruned, err.Error())
 }
 
 func unprovenReceipt(payment *api.IndexedPayment) client.Receipt {

@@ -29,14 +29,16 @@ func TestAnIndexSaysWhatBecameOfAPrunedPurchase(t *testing.T) {
 	whole, others := w.shop("--database KEY.db"), w.shop("--database KEY.others.db --token-file KEY.others.token --accounts "+w.Address(5).String())
 	whole.awaitFinal(node.Tips().Final.Seq)
 	others.awaitFinal(node.Tips().Final.Seq)
-	for request, code := range map[chain.Request]int{paid: 0, declined: exitDeclined, unpaid: exitExpired} {
+	for request, code := range map[chain.Request]int{paid: 0, declined: exitUndecided, unpaid: exitUndecided} {
 		for _, command := range []string{"pay --key " + w.key + " " + request.String(), "receipt " + w.ID(request.Purchase(w.Address(0))).String()} {
 			whole.expect(command+flags+" --json", code, `"from_index":true`)
 			others.expect(command+flags+" --json", exitUndecided, `"outcome":"undecided"`)
 		}
 	}
 	whole.expect("receipt "+paid.String()+flags, 0, `^final: 0.000005 .*the index's word`)
-	whole.expect("receipt "+unpaid.String()+flags, exitExpired, `^$`)
+	whole.expect("receipt "+unpaid.String()+flags, exitUndecided, `^$`)
+	whole.expect("paid "+unpaid.String()+flags, exitUndecided, `^$`)
+	whole.expect("paid INDEX NODE "+unpaid.String(), exitExpired, `^$`)
 	others.expect("receipt "+paid.String()+flags, exitUndecided, `^$`)
 
 	// Refunds of different amounts share an id, and only one of them was paid.

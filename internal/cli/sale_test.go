@@ -77,7 +77,7 @@ func TestHoldsAreCapturedAndReleased(t *testing.T) {
 	s.awaitFinal(asked.Seq)
 	s.expect("paid INDEX "+uri, 0, `^Held 1.00 .*The hold is open`)
 	s.awaitFinal(decode[client.Receipt](t, s.expect(release+"--json "+asked.ID.String(), 0, "")).Seq)
-	s.expect("paid INDEX "+uri, exitExpired, `The hold is released`)
+	s.expect("paid INDEX "+uri, exitUndecided, `The hold is released`)
 	for _, hold := range []string{"0s", "32d", "soon", "10ms"} {
 		s.wallet.expect("pay --key KEY --to SHOP --amount 1 --hold "+hold, exitUsage, `^$`)
 	}
@@ -135,21 +135,17 @@ func TestAKeyWithPayeesRepeatsACaptureAtAPrivateIndex(t *testing.T) {
 	s.expect(capture, 0, `^Captured `)
 }
 
-func TestAKeyWithPayeesRefundsThemAtAPrivateIndexAndReadsNoMore(t *testing.T) {
+func TestAKeyWithPayeesRefundsOnlyThemAtAPrivateIndex(t *testing.T) {
 	s := newShop(t)
 	private := s.shop("--database KEY.private.db --open-to payers --access " + os.DevNull)
 	sale, index := private.sell("--amount 5"), " --index "+private.index.URL
-	refuse := func(command string) {
-		t.Helper()
-		if err := run(t.Context(), s.args(command+index), io.Discard); !isKeyRefused(err) {
-			t.Errorf("%s: %v", command, err)
-		}
-	}
 	refund := "refund --all --key KEY --from SHOP --timeout 2m " + sale.ID.String()
 	for _, grant := range []string{"--may pay --to " + s.Address(0).String(), "--may refund --to " + s.Address(2).String()} {
 		s.expect("key authorize "+s.key+" --key TILL NODE "+grant, 0, "")
-		refuse(refund)
+		if err := run(t.Context(), s.args(refund+index), io.Discard); !isKeyRefused(err) {
+			t.Errorf("with %s: %v", grant, err)
+		}
 	}
 	s.expect("key authorize "+s.key+" --key TILL NODE --may refund --to "+s.Address(0).String(), 0, "")
-	s.expect(refund+index, 0, "")
+	s.expectOf(s.args(refund+index), 0, `^Refunded 5.00`)
 }

@@ -198,7 +198,11 @@ func TestTheCommandSaysWhetherARequestIsPaid(t *testing.T) {
 	s.expect("paid INDEX "+uri, 0, sale.ID.String()+`.*Paid again: 2.50 .*`+again.ID.String())
 	s.expect("receipt NODE "+brief, exitExpired, "")
 	s.awaitFinal(s.Nodes[0].Tips().Final.Seq)
-	s.expect("paid INDEX --json "+brief, exitExpired, `"state":"expired"`)
+	s.expect("paid INDEX NODE --json "+brief, exitExpired, `"state":"expired"`)
+
+	liar := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, `{"state": "expired"}`) }))
+	defer liar.Close()
+	s.expect("paid NODE --index "+liar.URL+" "+uri, exitUndecided, `^$`)
 }
 
 func TestAStatementMarksOnlyTrueRefunds(t *testing.T) {

@@ -12,4 +12,4 @@ The tally's path holds only hashes of other ids. Its length tells roughly how ma
 
 **Cost.** None.
 
-**Test.** `TestARepeatedCaptureIsNotCalledDeniedIfItsKeyMayNotReadTheIndex`, `TestAKeyWithPayeesRefundsThemAtAPrivateIndexAndReadsNoMore`.
+**Test.** `TestARepeatedCaptureIsNotCalledDeniedIfItsKeyMayNotReadTheIndex`, `TestAKeyWithPayeesRefundsOnlyThemAtAPrivateIndex`.
