@@ -73,7 +73,7 @@ var reasons = [...]struct{ name, explanation string }{
 	NotAllowed:        {"not_allowed", "the change cannot follow the present validators, operators or open cases, or the issuer's key is revoked, limited or stopped"},
 	OddAmount:         {"odd_amount", "an amount is not a multiple of the currency's smallest unit"},
 	RefundOvertaken:   {"refund_overtaken", "the refund's evidence is out of date, usually because another refund by the same account came first: make it again"},
-	StorageReserve:    {"storage_reserve", "the payer must keep more in its balance for its holds, keys and paid rows: top it up, or wait until some end"},
+	StorageReserve:    {"storage_reserve", "the payer must keep more in its balance for its holds, keys and paid rows: top it up, or wait until some end. If no balance is enough, the network has reached its limit on records"},
 }
 
 // Known reports whether there is a reason with this number.

@@ -53,15 +53,6 @@ So a sale pays about 0.4 µs of one core for two look-ups that find nothing: the
 - **At first every decline at a link or a hold put up a fence,** also if the attempt named none. An old test failed at once: a program that builds its own captures was locked out for 90 s after any decline. So was a phone without a connection, which cannot read the fence.
 - **A printed code's fence was open to all, as a request's is.** Its id is public, so anybody could have asked who was declined at a shop. It has a table of its own.
 
-## What is left
-
-- Whether a brief request's first decline is the call's own is judged by the chain's time and the device's clock. A lying node together with a slow clock can pass an old one off as new.
-- A link or a capture waits for a proof of the chain's time, so that it cannot outlast a fence. A printed code does not, since that would cost a first tap a round trip. A lying node together with a clock that is over 30 s fast can stretch its attempt.
-
-A key with a list of payees cannot read its account, so at first it could not read a printed code's fence at private nodes, and was undecided there for 90 s after a decline.
-Showing it all the account's fences would have told a mandate's holder where else the account was declined. So the record's key now begins with a hash of the payee, and a node shows
-such a key only the fences at its own payees. An attempt there would tell it as much, by being overtaken.
-
 ## Refunds were left out
 
 The first design fenced requests, printed codes and holds. A test on real processes then held a refund back in the network, had its repeat declined because the shop had too little, topped the shop up, and let the first through.
@@ -76,3 +67,13 @@ Version 4 did not have this fault: there both attempts have one id. The tally do
 
 So a refund names a fence too, whose subject is the refunded payment. That costs four bytes, and one read of a record before the first attempt.
 `refund_overtaken` puts up none: the client goes on after it, and a busy shop would otherwise pay for a second round each time.
+
+## What is left
+
+- Whether a brief request's first decline is the call's own is judged by the chain's time and the device's clock. A lying node together with a slow clock can pass an old one off as new.
+- A link or a capture waits for a proof of the chain's time, so that it cannot outlast a fence. A printed code does not, since that would cost a first tap a round trip. A lying node together with a clock that is over 30 s fast can stretch its attempt.
+- A payout's row names no fence. Its record must give back its purchase, so a fence in the details would add four bytes to every row, and one fence for a whole payout would overtake all its rows that are on their way. The row's salt could carry it instead. That has not been built.
+
+A key with a list of payees cannot read its account, so at first it could not read a printed code's fence at private nodes, and was undecided there for 90 s after a decline.
+Showing it all the account's fences would have told a mandate's holder where else the account was declined. So the record's key now begins with a hash of the payee, and a node shows
+such a key only the fences at its own payees. An attempt there would tell it as much, by being overtaken.

@@ -26,7 +26,7 @@ export const REASONS: Readonly<Record<Reason, string>> = {
   not_allowed:
     "the change cannot follow the present validators, operators or open cases, or the issuer's key is revoked, limited or stopped",
   storage_reserve:
-    "the payer must keep more in its balance for its holds, keys and paid rows: top it up, or wait until some end",
+    "the payer must keep more in its balance for its holds, keys and paid rows: top it up, or wait until some end. If no balance is enough, the network has reached its limit on records",
 };
 
 /** Each reason's number in docs/protocol.md. */
