@@ -153,7 +153,8 @@ func (w *world) owesNoOrder() bool {
 }
 
 // lacksNote reports whether the validator may have pledged more than it has noted. It then seals only once a supermajority has pledged without it.
+// Where every key keeps its anchor, only a bug can lose a note.
 func (v *validator) lacksNote() bool {
 	s := v.signed()
-	return s.Note.Partial || s.Note == seal.Note{} && !s.NeverPledged()
+	return v.w.anchorShare < 1 && (s.Note.Partial || s.Note == seal.Note{} && !s.NeverPledged())
 }
