@@ -277,7 +277,7 @@ func TestAStrangerMakesEveryKindOfPayment(t *testing.T) {
 				must(t, err)
 			}
 		}
-		payout := client.Payout{ID: "salaries", Rows: []client.PayoutRow{{Payee: payer.Account(), Amount: 3, Reference: "January"}}}
+		payout := client.Payout{ID: "salaries-" + time.Now().Format(time.DateOnly), Rows: []client.PayoutRow{{Payee: payer.Account(), Amount: 3, Reference: "January"}}}
 		for _, want := range []client.RowState{client.RowPaid, client.RowAlreadyPaid} {
 			results, err := c.PayOut(ctx, payee, payout)
 			must(t, err)
