@@ -65,6 +65,7 @@ type run struct {
 	// stormServed is how long the tills of the storm took.
 	stormServed *load.Percentiles
 	sealLag     *SealLag
+	hosts       []HostTime
 	// ethereumAccounts is how many accounts pay the transfers.
 	ethereumAccounts int
 }
@@ -249,7 +250,7 @@ func (r *run) offer(ctx context.Context) (usage map[string]devnet.Usage, err err
 	if r.Scenario.Uneven > 0 {
 		for v := range r.Scenario.Validators {
 			active.Go(func() {
-				if err := r.stealTime(ctx, v); err != nil {
+				if err := r.makeUneven(ctx, v); err != nil {
 					fail(fmt.Errorf("could not slow validator %d down: %w", v, err))
 				}
 			})
@@ -264,6 +265,11 @@ func (r *run) offer(ctx context.Context) (usage map[string]devnet.Usage, err err
 		})
 	}
 	active.Go(func() { usage = Meter(ctx, r.network.Nodes(), r.start, r.schedule.Duration) })
+	active.Go(func() {
+		if host := MeterHost(ctx, "this machine", r.start, r.schedule.Duration); host != nil {
+			r.hosts = []HostTime{*host}
+		}
+	})
 	active.Go(func() { r.sealLag = timeSeals(ctx, r.network.Readers, r.start, r.schedule.Duration) })
 	r.load.Offer(ctx)
 	active.Wait()

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"context"
 	"errors"
 	"time"
 
@@ -10,8 +11,8 @@ import (
 )
 
 // steps returns how to apply a fault, and how to undo it.
-func steps(f *scenario.Fault, n *devnet.Network) (apply, undo func(...*devnet.Node) error) {
-	by := time.Duration(f.By)
+func (r *run) steps(ctx context.Context, f *scenario.Fault) (apply, undo func(...*devnet.Node) error) {
+	n, by := r.network, time.Duration(f.By)
 	switch f.Do {
 	case scenario.Kill:
 		return n.Kill, n.Restart
@@ -27,6 +28,8 @@ func steps(f *scenario.Fault, n *devnet.Network) (apply, undo func(...*devnet.No
 		return n.Replace, nil
 	case scenario.Pause:
 		return n.Pause, n.Resume
+	case scenario.Stall:
+		return r.stallSteps(ctx, f)
 	case scenario.Isolate:
 		return n.Isolate, n.Heal
 	case scenario.Mute:

@@ -55,7 +55,7 @@ func (r *run) inject(ctx context.Context, in *injection) error {
 		followers = r.network.Followers(asking)
 		cancel()
 	}
-	apply, undo := steps(&in.Fault, r.network)
+	apply, undo := r.steps(ctx, &in.Fault)
 	err := in.turn.begin(ctx, func() error {
 		if err := r.aim(ctx, in, at, followers); err != nil {
 			return err

@@ -21,6 +21,8 @@ type Report struct {
 	// CPU is the mean for one node, and Memory the largest.
 	CPU    ByRole `json:"cpu_us_per_payment"`
 	Memory ByRole `json:"peak_rss_mib"`
+	// Hosts is empty where the system does not count stolen time.
+	Hosts []HostTime `json:"hosts,omitempty"`
 
 	Setting Setting `json:"setting"`
 	Seed    uint64  `json:"seed"`
@@ -82,11 +84,11 @@ func (r *Report) Err() error {
 func (r *run) report(results *load.Results, usage map[string]devnet.Usage) *Report {
 	var targeted []string
 	for i := range r.injections {
-		if in := &r.injections[i]; in.Do != scenario.Clock { // A wrong clock excuses no silence.
+		if in := &r.injections[i]; !in.ExcusesNothing() {
 			targeted = append(targeted, devnet.Names(in.nodes)...)
 		}
 	}
-	report := &Report{Summary: results.Summary(targeted), Setting: r.setting(), Seed: r.Seed, TillStorm: r.stormServed, Faults: make([]FaultReport, len(r.injections))}
+	report := &Report{Summary: results.Summary(targeted), Setting: r.setting(), Hosts: r.hosts, Seed: r.Seed, TillStorm: r.stormServed, Faults: make([]FaultReport, len(r.injections))}
 	report.Spans, report.Events = results.Spans(r.Spans, targeted), results.Events(r.Spans, targeted)
 	payments := report.Paid + report.Declined
 	report.CPU.Validator, report.Memory.Validator = cost(r.network.Validators, usage, payments)
@@ -154,6 +156,9 @@ func (r *Report) String() string {
 		fmt.Fprintf(&text, "; %.1f s from the command to the load", float64(r.Startup)/1000)
 	}
 	fmt.Fprintln(&text)
+	if len(r.Hosts) > 0 {
+		fmt.Fprintf(&text, "\n%s", hostTable(r.Hosts))
+	}
 	for _, f := range r.Faults {
 		fmt.Fprintf(&text, "\n%s %s at %.1f s\n    silence %s; caught in it, p99: provisional %s, final %s; %d revoked, worth %s\n",
 			f.Do, f.Target, float64(f.Began)/1000, f.Silence, f.CaughtProvisional.P99, f.CaughtFinal.P99, f.Revoked, f.RevokedValue)

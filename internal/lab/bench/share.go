@@ -21,7 +21,7 @@ import (
 
 // StrikesProcesses reports whether a fault is done to the nodes' processes and disks, and not to their network or clocks.
 func StrikesProcesses(f *scenario.Fault) bool {
-	return slices.Contains([]scenario.Action{scenario.Kill, scenario.Reboot, scenario.Wipe, scenario.Rewind, scenario.Pause}, f.Do)
+	return slices.Contains([]scenario.Action{scenario.Kill, scenario.Reboot, scenario.Wipe, scenario.Rewind, scenario.Pause, scenario.Stall}, f.Do)
 }
 
 // Applied is a fault as it happened, on one host or on all.
@@ -83,7 +83,7 @@ func (s *Share) apply(ctx context.Context, in *injection) (applied Applied) {
 	if in.Do == scenario.Reboot && !network.AppliesReboots() {
 		return s.asScheduled(ctx, in)
 	}
-	apply, undo := steps(&in.Fault, network)
+	apply, undo := s.run.steps(ctx, &in.Fault)
 	// This does one of them to the nodes that are this host's concern, and keeps its failure, so that the turn passes on.
 	act := func(step func(...*devnet.Node) error) {
 		var err error
@@ -166,13 +166,14 @@ type Measured struct {
 	Results *load.Results
 	// Usage is by the node's name.
 	Usage map[string]devnet.Usage
+	Hosts []HostTime
 	// Faults has an entry for each of the scenario's.
 	Faults []Applied
 }
 
 // Report returns the run's report, which still lacks its check, and the faults that the check must be told of.
 func (m *Measured) Report(config Config) (*Report, []history.Fault) {
-	r := &run{Config: config, start: m.Start, network: new(devnet.Network)}
+	r := &run{Config: config, start: m.Start, hosts: m.Hosts, network: new(devnet.Network)}
 	for i := range config.Scenario.Validators {
 		r.network.Validators = append(r.network.Validators, &devnet.Node{Name: netem.Validator(i)})
 	}

@@ -51,7 +51,7 @@ func Files(ctx context.Context, paths []string, limits Limits) (*Report, error) 
 	if err := c.finishChain(); err != nil {
 		return nil, err
 	}
-	if err := c.discardClockFaults(); err != nil {
+	if err := c.discardHarmlessFaults(); err != nil {
 		return nil, err
 	}
 	c.addWaitsForWitnesses()
@@ -99,6 +99,8 @@ type checker struct {
 	rooted         map[uint64]bool
 	roots          map[uint64]chain.Hash
 	lastStateBlock uint64
+
+	faultIndexes
 
 	lastSend    time.Time
 	balances    pastBalances

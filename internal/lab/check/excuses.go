@@ -92,7 +92,7 @@ func (c *checker) mayExcuse(f *history.Fault, kind harmKind, at time.Time) bool 
 
 // shrinks reports whether a throttle or a squeeze is a fall in capacity. It is not if its links were known to be as thin until it began.
 func (c *checker) shrinks(f *history.Fault) bool {
-	return !slices.ContainsFunc(c.faults, func(earlier *history.Fault) bool {
+	return !c.nearby.anyAt(f.From, func(earlier *history.Fault) bool {
 		return earlier.Do == f.Do && slices.Equal(earlier.Nodes, f.Nodes) &&
 			earlier.Mbit > 0 && earlier.Mbit <= f.Mbit && covers(earlier, f.From, 0, shrinkReach)
 	})
@@ -105,7 +105,7 @@ func crosses(f *history.Fault, e history.Exchange) bool {
 
 // heldUp reports whether a fault lay between the client and the node during an exchange.
 func (c *checker) heldUp(e history.Exchange) bool {
-	return slices.ContainsFunc(c.faults, func(f *history.Fault) bool {
+	return c.onClients.anyDuring(e.Asked, e.Answered, func(f *history.Fault) bool {
 		between := crosses(f, e) || f.Do == history.DoSlow && slices.Contains(f.Nodes, e.Node)
 		return between && covers(f, e.Asked, e.Answered.Sub(e.Asked), 0)
 	})
@@ -114,22 +114,26 @@ func (c *checker) heldUp(e history.Exchange) bool {
 // earliestWritten returns when something that arrived on a stream at this time may have been written.
 func (c *checker) earliestWritten(s *stream, arrived time.Time) time.Time {
 	sent := arrived
-	for _, f := range c.faults {
+	c.onClients.eachAt(arrived, func(f *history.Fault) {
 		if by := time.Duration(f.By); f.Do == history.DoSlow && slices.Contains(f.Nodes, s.node) && covers(f, arrived, 0, by) {
 			sent = sent.Add(-by)
 		}
-	}
+	})
 	return c.backlogBegan(s, sent)
 }
 
 // backlogBegan goes back to the start of any fault that piles up a stream's data. A node that vanishes delivers,
 // as it reappears, all that it wrote meanwhile. A squeezed link can keep a client at another site waiting as long.
 func (c *checker) backlogBegan(s *stream, at time.Time) time.Time {
-	for _, f := range c.faults {
+	began := at
+	c.onClients.eachAt(at, func(f *history.Fault) {
 		pilesUp := f.Do == history.DoVanish && slices.Contains(f.Nodes, s.node) || crosses(f, s.opened)
-		if pilesUp && covers(f, at, 0, c.outer.stale) {
-			return c.backlogBegan(s, f.From)
+		if pilesUp && covers(f, at, 0, c.outer.stale) && f.From.Before(began) {
+			began = f.From
 		}
+	})
+	if began.Equal(at) {
+		return at
 	}
-	return at
+	return c.backlogBegan(s, began)
 }

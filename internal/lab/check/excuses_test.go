@@ -82,6 +82,7 @@ func TestALinkThatWidensExcusesNoDrop(t *testing.T) {
 			checker := sharedChecker()
 			c.earlier.Do, c.earlier.From = do, timeOf(10)
 			checker.faults = []*history.Fault{&c.earlier, {Do: do, Nodes: []string{"v0"}, From: timeOf(50), Mbit: 100}}
+			checker.indexFaults()
 			checker.upset(harmAt(harmDrop, timeOf(52)), Included, "dropped", "a payment")
 			if checker.checkUpsets(); c.excused != (len(checker.violations()) == 0) {
 				t.Errorf("%s, %s: got %v", do, name, checker.violations())
@@ -105,6 +106,7 @@ func TestASlowReadNodeExcusesOnlyRefusalsAtReadNodes(t *testing.T) {
 	} {
 		checker := sharedChecker()
 		checker.faults = []*history.Fault{{Do: history.DoSlow, Nodes: []string{"r0"}, From: timeOf(50), By: history.Offset(time.Second)}}
+		checker.indexFaults()
 		checker.timeReply(history.Exchange{Node: "r0", Asked: timeOf(60), Answered: timeOf(70)}) // That is no stall.
 		checker.upset(harm{kind: c.kind, at: timeOf(62), began: timeOf(62), node: c.node}, Included, "upset", "something")
 		if checker.checkUpsets(); c.excused != (len(checker.violations()) == 0) {
@@ -152,6 +154,7 @@ func TestAStalledChainExcusesNoDropWhileLinksAreWeak(t *testing.T) {
 		for seq, wantViolation := range map[uint64]bool{80: true, 200: false} {
 			c := sharedChecker()
 			c.faults = []*history.Fault{{Do: do, Nodes: []string{"v0"}, From: timeOf(50), Until: timeOf(100)}}
+			c.indexFaults()
 			c.upsets.chainStalls.mark(timeOf(seq), timeOf(seq+5))
 			c.upset(harmAt(harmDrop, timeOf(seq)), Included, "dropped", "a payment")
 			if c.checkUpsets(); wantViolation != (len(c.violations()) > 0) {

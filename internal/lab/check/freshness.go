@@ -96,7 +96,7 @@ func (h *host) checkStandstill(s *stream, until time.Time) {
 
 // struck reports whether a fault lay on a stream's node or link at any time between two others.
 func (c *checker) struck(s *stream, from, until time.Time) bool {
-	return slices.ContainsFunc(c.faults, func(f *history.Fault) bool {
+	return c.nearby.anyDuring(from, until, func(f *history.Fault) bool {
 		return (slices.Contains(f.Nodes, s.node) || crosses(f, s.opened)) && covers(f, from, until.Sub(from), c.recovery(f))
 	})
 }
@@ -123,7 +123,7 @@ func (h *host) checkHeartbeat(s *stream, e *history.Event) {
 
 // freshnessPromise returns which promise a node breaks by passing off old state.
 func (c *checker) freshnessPromise(node string, at time.Time) Promise {
-	if slices.ContainsFunc(c.faults, func(f *history.Fault) bool { return f.From.Before(at) && slices.Contains(f.Nodes, node) }) {
+	if first, struck := c.firstStruck[node]; struck && first.Before(at) {
 		return SafeReturn
 	}
 	return HonestStream

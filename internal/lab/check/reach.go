@@ -76,45 +76,36 @@ func (c *checker) leads(node string, f *history.Fault, at time.Time) bool {
 
 // majorityReady reports whether a majority was up, and had had its time to recover, for all of a payment's flight from this time.
 func (c *checker) majorityReady(at time.Time) bool {
-	return c.majorityWithout(func(f *history.Fault) bool { return c.felt(f, at) })
+	return c.majorityWithout(at, func(f *history.Fault) bool { return c.felt(f, at) })
 }
 
 func (c *checker) majorityUp(at time.Time) bool {
-	return c.majorityWithout(func(f *history.Fault) bool { return inForce(f, at) })
+	return c.majorityWithout(at, func(f *history.Fault) bool { return inForce(f, at) })
 }
 
 func inForce(f *history.Fault, at time.Time) bool {
 	return !at.Before(f.From) && (f.Until.IsZero() || !at.After(f.Until))
 }
 
-func (c *checker) majorityWithout(counts func(*history.Fault) bool) bool {
-	down := map[string]bool{}
-	for _, f := range c.faults {
-		if takesOut(f) && counts(f) {
-			for _, node := range validatorsOf(f) {
-				down[node] = true
-			}
+// majorityWithout reports whether a majority is left without the validators of those faults, of the ones near this time, that count.
+func (c *checker) majorityWithout(at time.Time, counts func(*history.Fault) bool) bool {
+	up := c.network.Members()
+	for _, faults := range c.takenOut {
+		if faults.anyAt(at, counts) {
+			up--
 		}
 	}
-	return c.network.Members()-len(down) >= c.network.Quorum()
+	return up >= c.network.Quorum()
 }
 
 // onlyOutages reports whether faults can be felt at this time, and none of them leaves a link or a node with less capacity.
-func (c *checker) onlyOutages(at time.Time) (some bool) {
-	for _, f := range c.faults {
-		if c.felt(f, at) {
-			if some = true; !takesOut(f) || f.Do == history.DoSlow {
-				return false
-			}
-		}
-	}
-	return some
+func (c *checker) onlyOutages(at time.Time) bool {
+	felt := func(f *history.Fault) bool { return c.felt(f, at) }
+	return c.outages.anyAt(at, felt) && !c.weakenings.anyAt(at, felt)
 }
 
 // hindered reports whether, at this time, a fault can have kept news from a client that was connected as in the exchange.
 func (c *checker) hindered(e history.Exchange, at time.Time) bool {
-	return slices.ContainsFunc(c.faults, func(f *history.Fault) bool {
-		stopsNews := takesOut(f) || isReader(e.Node) && f.Do == history.DoThrottle
-		return covers(f, at, 0, c.recovery(f)) && (stopsNews && slices.Contains(f.Nodes, e.Node) || crosses(f, e))
-	})
+	lasts := func(f *history.Fault) bool { return covers(f, at, 0, c.recovery(f)) }
+	return c.silenced[e.Node].anyAt(at, lasts) || c.squeezes.anyAt(at, func(f *history.Fault) bool { return lasts(f) && crosses(f, e) })
 }

@@ -1,7 +1,6 @@
 package check
 
 import (
-	"slices"
 	"time"
 
 	"kestrel/api"
@@ -56,7 +55,7 @@ func (h *host) send(s *history.Send) {
 		h.reply(s.Exchange, s.ID, lastSlot, s.Reply)
 	default:
 		kind := harmNoReply
-		if slices.ContainsFunc(h.faults, func(f *history.Fault) bool { return crosses(f, s.Exchange) && covers(f, s.Asked, foresight, 0) }) {
+		if h.onClients.anyAt(s.Asked, func(f *history.Fault) bool { return crosses(f, s.Exchange) && covers(f, s.Asked, foresight, 0) }) {
 			kind = harmNoFarReply
 		}
 		h.upset(harmTo(s, kind, s.Asked), HonestRefusals, "a send got no reply, without a fault", "%v at %s", s.ID, s.Node)

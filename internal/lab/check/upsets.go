@@ -44,16 +44,19 @@ const (
 // upset notes an upset unless a fault excuses it.
 func (c *checker) upset(h harm, promise Promise, rule, format string, args ...any) {
 	onWeakLinks, nearFault := false, false
-	for _, f := range c.faults {
+	if c.nearby.anyAt(h.at, func(f *history.Fault) bool {
 		if !mayTouch(f, h.node) {
-			continue
+			return false
 		}
 		if c.mayExcuse(f, h.kind, h.at) {
 			if nearFault = true; c.reaches(f, h) {
-				return
+				return true
 			}
 		}
 		onWeakLinks = onWeakLinks || weakensLinks(f) && covers(f, h.at, foresight, stallReach*time.Second)
+		return false
+	}) {
+		return
 	}
 	key := upsetKey{h.at.Unix(), promise, rule, nearFault}
 	if c.upsets.bySecond[key] == nil {

@@ -60,6 +60,7 @@ func (c *checker) addWaitsForWitnesses() {
 	ended := slices.DeleteFunc(slices.Clone(c.faults), func(f *history.Fault) bool { return f.Until.IsZero() })
 	slices.SortFunc(ended, func(a, b *history.Fault) int { return a.Until.Compare(b.Until) })
 	disks, waits := map[string]disk{}, map[string]*history.Fault{}
+	exact := newFaultIndex(c.faults, 0, func(*history.Fault) time.Duration { return 0 })
 	var all []*history.Fault
 	for i, f := range ended {
 		for _, node := range validatorsOf(f) {
@@ -77,7 +78,7 @@ func (c *checker) addWaitsForWitnesses() {
 		if i+1 < len(ended) && ended[i+1].Until.Equal(f.Until) {
 			continue
 		}
-		inTouch := c.inTouchAfter(f.Until)
+		inTouch := c.inTouchAfter(f.Until, exact)
 		for _, kind := range []disk{provenDisk, unprovenDisk, emptyDisk} { // each kind become witnesses for the next
 			if c.enoughWitnesses(kind, inTouch, disks) {
 				for _, node := range inTouch {
@@ -92,24 +93,25 @@ func (c *checker) addWaitsForWitnesses() {
 		}
 	}
 	c.faults = append(c.faults, slices.DeleteFunc(all, func(wait *history.Fault) bool { return wait.Until.Equal(wait.From) })...)
+	c.indexFaults()
 }
 
 // checkWaits reports the slots strictly between two others, which have no block, if only waits that the promise does not allow for excuse them.
 func (c *checker) checkWaits(after, before chain.Slot) {
 	worst := unprovenDisk
 	waited := c.longestHalt(after, before, func(at time.Time) bool {
-		kind := sureDisk
-		promised := c.majorityWithout(func(f *history.Fault) bool {
-			if d := c.doubts[f]; d != nil && inForce(f, at) && (d.promisedFrom.IsZero() || at.Before(d.promisedFrom)) {
-				kind = max(kind, d.disk)
-				return false
-			}
-			return inForce(f, at)
-		})
-		if !promised || c.majorityUp(at) {
+		unpromised := func(f *history.Fault) bool {
+			d := c.doubts[f]
+			return d != nil && inForce(f, at) && (d.promisedFrom.IsZero() || at.Before(d.promisedFrom))
+		}
+		if !c.majorityWithout(at, func(f *history.Fault) bool { return inForce(f, at) && !unpromised(f) }) || c.majorityUp(at) {
 			return false
 		}
-		worst = max(worst, kind)
+		c.outages.eachAt(at, func(f *history.Fault) {
+			if unpromised(f) {
+				worst = max(worst, c.doubts[f].disk)
+			}
+		})
 		return true
 	})
 	if waited <= c.promised.halt {
@@ -123,17 +125,17 @@ func (c *checker) checkWaits(after, before chain.Slot) {
 }
 
 // inTouchAfter returns the validators that can be each other's witnesses just after this time.
-func (c *checker) inTouchAfter(at time.Time) []string {
+func (c *checker) inTouchAfter(at time.Time, faults faultIndex) []string {
 	up := map[string]bool{}
 	for _, v := range c.network.Voters() {
 		up[validatorName(v)] = true
 	}
-	for _, f := range c.faults {
+	faults.eachAt(at, func(f *history.Fault) {
 		if takesOut(f) && !at.Before(f.From) && (f.Until.IsZero() || at.Before(f.Until)) {
 			goesOn := f.Do == history.DoIsolate && len(validatorsOf(f)) >= c.network.Quorum() // and it is the others who are cut off
 			maps.DeleteFunc(up, func(node string, _ bool) bool { return slices.Contains(f.Nodes, node) != goesOn })
 		}
-	}
+	})
 	return slices.Collect(maps.Keys(up))
 }
 

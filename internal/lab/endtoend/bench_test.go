@@ -158,6 +158,7 @@ func TestEachKindOfFault(t *testing.T) {
 		{"rewind", "next-proposer", "", 1},
 		{"pause", "proposer", "", 1},
 		{"pause", "readers:1", "", 1},
+		{"stall", "readers:0-1", `, "percent": 30`, 2},
 		{"isolate", "proposer+1", `, "after_partial": 1`, 2},
 		{"delay", "validators:0-1", `, "by": "80ms"`, 2},
 		{"mute", "proposer", "", 1},

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -64,6 +65,9 @@ func TestSeparateHostsAgreeOnTheirFaultsAndMakeOneCheckedReport(t *testing.T) {
 	rejoining := lastVoting(t, filepath.Join(folder, "host2", "logs", "v2.log")).After(isolated.Add(-chain.SlotDuration))
 	if refusals[api.CodeCutOff] == 0 && (!rejoining || refusals[api.CodeBehind] == 0) {
 		t.Errorf("the isolated validator refused nothing, or for the wrong reason: %v", refusals)
+	}
+	if hosts := lastLine[struct{ Hosts []any }](t, string(text)).Hosts; runtime.GOOS == "linux" && len(hosts) != 4 {
+		t.Errorf("the stolen time is given for %v", hosts)
 	}
 	if metrics, _ := filepath.Glob(filepath.Join(folder, "host*", "metrics", "*.gz")); len(metrics) != 5 {
 		t.Errorf("there are metrics of %v", metrics)

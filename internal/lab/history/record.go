@@ -159,7 +159,7 @@ type Unsubscribed struct {
 
 // A Fault is something that was done to nodes on purpose.
 type Fault struct {
-	// Do is as in a scenario: kill, reboot, wipe, rewind, pause, isolate, mute, vanish, delay, throttle, squeeze, slow, loss, clock, rekey or replace.
+	// Do is as in a scenario: kill, reboot, wipe, rewind, pause, stall, isolate, mute, vanish, delay, throttle, squeeze, slow, loss, clock, rekey or replace.
 	Do string `json:"do"`
 	// Nodes are the targets, with "proposer" and the like resolved.
 	Nodes []string `json:"nodes"`
@@ -193,6 +193,7 @@ const (
 	DoRekey    = "rekey"
 	DoReplace  = "replace"
 	DoVanish   = "vanish"
+	DoStall    = "stall"
 )
 
 // StartsProcesses reports whether the fault ends with its nodes' being started.

@@ -87,6 +87,9 @@ func (p *Plan) addUp(outcomes []outcome) (*bench.Measured, error) {
 			m.Results.Merge(results)
 		}
 		maps.Copy(m.Usage, o.Usage)
+		if o.Time != nil {
+			m.Hosts = append(m.Hosts, *o.Time)
+		}
 		for i := range m.Faults {
 			m.Faults[i].Merge(o.Faults[i])
 		}

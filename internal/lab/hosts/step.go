@@ -1,6 +1,7 @@
 package hosts
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -38,6 +40,7 @@ type outcome struct {
 	Start   time.Time               `json:"start"`
 	Loads   []*load.Results         `json:"loads"`
 	Usage   map[string]devnet.Usage `json:"usage"`
+	Time    *bench.HostTime         `json:"time,omitempty"`
 	// Faults has an entry for each of the scenario's.
 	Faults []bench.Applied `json:"faults"`
 	// Final is the last final block of the host's validators once the loads were quiet.
@@ -133,6 +136,10 @@ func (s *Step) play(ctx context.Context) error {
 		})
 	}
 	all.Go(func() { s.outcome.Usage = bench.Meter(ctx, s.network.Here(), start, s.schedule.Duration) })
+	all.Go(func() {
+		name := fmt.Sprintf("%d, %s: %s", s.Host, host.Address, cmp.Or(strings.Join(devnet.Names(s.network.Here()), " "), "load"))
+		s.outcome.Time = bench.MeterHost(ctx, name, start, s.schedule.Duration)
+	})
 	all.Go(func() { s.outcome.Faults = faults.Apply(running, start) })
 	all.Go(func() { s.watchExits(running) })
 	all.Wait()

@@ -17,7 +17,7 @@ type Fault struct {
 	Do Action   `json:"do"`
 	// By is how long a delay is, how much later a slow read node is heard, or how far clocks are set ahead.
 	By history.Offset `json:"by,omitempty"`
-	// Mbit is the megabits a second that a throttle or a squeeze leaves, and Percent the share of packets that a loss takes.
+	// Mbit is the megabits a second that a throttle or a squeeze leaves, and Percent the share of packets that a loss takes, or of time that a stall does.
 	Mbit    float64 `json:"mbit,omitempty"`
 	Percent float64 `json:"percent,omitempty"`
 	Target  Target  `json:"target"`
@@ -42,6 +42,7 @@ const (
 	Wipe     Action = history.DoWipe
 	Rewind   Action = history.DoRewind
 	Pause    Action = "pause"
+	Stall    Action = history.DoStall
 	Isolate  Action = history.DoIsolate
 	Delay    Action = history.DoDelay
 	Throttle Action = history.DoThrottle
@@ -55,7 +56,7 @@ const (
 	Replace  Action = history.DoReplace
 )
 
-var actions = []Action{Kill, Reboot, Wipe, Rewind, Pause, Isolate, Delay, Throttle, Squeeze, Slow, Loss, Mute, Vanish, Clock, Rekey, Replace}
+var actions = []Action{Kill, Reboot, Wipe, Rewind, Pause, Stall, Isolate, Delay, Throttle, Squeeze, Slow, Loss, Mute, Vanish, Clock, Rekey, Replace}
 
 func (f *Fault) check(s *Scenario) error {
 	t, badTarget := f.Target.parse()
@@ -72,6 +73,8 @@ func (f *Fault) check(s *Scenario) error {
 		return fmt.Errorf(`a %s needs an "mbit": %w`, f.Do, CheckMegabits(f.Mbit))
 	case f.Do == Loss && CheckLoss(f.Percent) != nil:
 		return fmt.Errorf(`a loss needs a "percent": %w`, CheckLoss(f.Percent))
+	case f.Do == Stall && !(f.Percent > 0 && f.Percent <= MaxStallPercent):
+		return fmt.Errorf(`a stall needs a "percent" above 0 and up to %d, not %v`, MaxStallPercent, f.Percent)
 	case f.Do == Squeeze && (t.group != groupRegion || f.Followers):
 		return errors.New("a squeeze is for a whole region, such as region:2, and has no followers")
 	case f.Do == Slow && t.group != groupReaders:
@@ -123,6 +126,9 @@ func CheckLoss(percent float64) error {
 
 // EndsByItself reports whether the fault is over once it has been applied.
 func (f *Fault) EndsByItself() bool { return f.Do == Rekey || f.Do == Replace }
+
+// ExcusesNothing reports whether the network must keep all its promises in spite of the fault.
+func (f *Fault) ExcusesNothing() bool { return f.Do == Clock || f.Do == Stall }
 
 // Cued reports whether the fault waits for a partial block, and so may begin well after its time.
 func (f *Fault) Cued() bool {

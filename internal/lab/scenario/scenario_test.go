@@ -56,6 +56,8 @@ func TestAFaultThatCannotBeAppliedIsFoundBeforeTheRun(t *testing.T) {
 		`{"at": "1s", "do": "slow", "target": "readers:1"}`:                    `needs a "by"`,
 		`{"at": "1s", "do": "slow", "target": "readers:1", "by": "-1s"}`:       "negative",
 		`{"at": "1s", "do": "slow", "target": "validators:1", "by": "1s"}`:     "for read nodes",
+		`{"at": "1s", "do": "stall", "target": "readers:1"}`:                   `needs a "percent"`,
+		`{"at": "1s", "do": "stall", "target": "proposer", "percent": 96}`:     "up to 95",
 		`{"at": "1s", "do": "kill"}`:                                           "no target",
 		`{"at": "1s", "do": "kill", "target": "proposer", "after_partial": 6}`: "no partial block 6",
 		`{"at": "-1s", "do": "kill", "target": "proposer"}`:                    "negative",

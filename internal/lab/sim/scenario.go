@@ -132,7 +132,7 @@ func (r *scenarioRun) layOut() {
 		r.wires.addHost(r.wires.places.ReaderSite(i)).isReader = true
 	}
 	for _, h := range r.wires.hosts {
-		r.servers = append(r.servers, &server{host: h, run: r, head: w.record.origin(), locked: w.record.origin()})
+		r.servers = append(r.servers, &server{host: h, run: r, speed: 1, head: w.record.origin(), locked: w.record.origin()})
 		w.every(longestStall, 200*ms-longestStall, func() { h.stalledUntil = w.now + w.between(0, longestStall) })
 	}
 	for i, v := range w.validators {
@@ -140,7 +140,8 @@ func (r *scenarioRun) layOut() {
 		if r.Uneven > 0 {
 			w.every(scenario.ShortestSpell, scenario.LongestSpell, func() {
 				if v.process != nil {
-					v.process.runAt(r.Uneven.Speed(i, w.size, w.Float64()))
+					v.server.speed = r.Uneven.Speed(i, w.size, w.Float64())
+					v.server.setSpeed()
 				}
 			})
 		}

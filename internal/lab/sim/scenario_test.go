@@ -114,12 +114,14 @@ func TestEveryFaultOfAScenarioTakesEffect(t *testing.T) {
 		`"slow", "by": "150ms", "target": "readers:2"`: func(r Report) bool {
 			return r.Sites[2].P99 > 240*ms && r.Sites[0].P99 < 220*ms
 		},
-		`"delay", "by": "80ms", "target": "validators:0-9"`: func(r Report) bool { return r.Seconds[1].P50 > r.Seconds[0].P50+80*ms },
-		`"loss", "percent": 30, "target": "validators:0-9"`: func(r Report) bool { return r.Seconds[1].P99 > r.Seconds[0].P99+50*ms },
-		`"loss", "percent": 3, "target": "validators:0-9"`:  func(r Report) bool { return r.Reached[RandomLoss] > 0 && r.Reached[FullQueue] == 0 },
-		`"throttle", "mbit": 1, "target": "validators:0-9"`: func(r Report) bool { return r.Reached[FullQueue] > 0 && r.Figures[Overloaded] > 0 },
-		`"squeeze", "mbit": 0.5, "target": "region:2"`:      func(r Report) bool { return r.Reached[FullQueue] > 0 && r.Sites[2].P99 > 2*r.Sites[0].P99 },
-		`"clock", "by": "2m", "target": "validators:0-9"`:   func(r Report) bool { return r.Reached[WrongClocks] > 0 },
+		`"stall", "percent": 90, "target": "readers:2"`:      func(r Report) bool { return r.Sites[2].P99 > r.Sites[0].P99+30*ms },
+		`"stall", "percent": 80, "target": "validators:0-9"`: func(r Report) bool { return r.Seconds[1].P50 > r.Seconds[0].P50+30*ms },
+		`"delay", "by": "80ms", "target": "validators:0-9"`:  func(r Report) bool { return r.Seconds[1].P50 > r.Seconds[0].P50+80*ms },
+		`"loss", "percent": 30, "target": "validators:0-9"`:  func(r Report) bool { return r.Seconds[1].P99 > r.Seconds[0].P99+50*ms },
+		`"loss", "percent": 3, "target": "validators:0-9"`:   func(r Report) bool { return r.Reached[RandomLoss] > 0 && r.Reached[FullQueue] == 0 },
+		`"throttle", "mbit": 1, "target": "validators:0-9"`:  func(r Report) bool { return r.Reached[FullQueue] > 0 && r.Figures[Overloaded] > 0 },
+		`"squeeze", "mbit": 0.5, "target": "region:2"`:       func(r Report) bool { return r.Reached[FullQueue] > 0 && r.Sites[2].P99 > 2*r.Sites[0].P99 },
+		`"clock", "by": "2m", "target": "validators:0-9"`:    func(r Report) bool { return r.Reached[WrongClocks] > 0 },
 	} {
 		t.Run(fault, func(t *testing.T) {
 			t.Parallel()

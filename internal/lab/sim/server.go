@@ -37,6 +37,9 @@ type server struct {
 	sessions      []*session
 	subscriptions []*subscription
 
+	// speed is the share of its processors that an uneven host has just now.
+	speed float64
+
 	// struck says that a fault has targeted it. silence is the longest time between two partial blocks, under load.
 	struck              bool
 	advancedAt, silence time.Duration
