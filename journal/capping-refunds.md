@@ -46,6 +46,18 @@ The ledger knows nothing of earlier refunds, and nothing could tell it of them. 
 So an earlier sale's tally starts at zero, and the libraries also subtract what the index lists. They wait until the index is in version 5, since it then has every earlier refund.
 A thief can give back once more a sale that was refunded before the switch, to its payer, and within the budget that such keys still need.
 
+We later tried to close that. In version 4 a refund and a plain payment leave the same balances and records, so only the receipts since a sale tell whether it was refunded, and validators do not keep them.
+
+| option | verdict |
+|---|---|
+| Refuse the proof of a payment whose header has no version, so that only keys that may pay refund it | Built, in three lines. `TestRefundsFromBeforeTheSwitchToVersion5StillCount` then failed: a till could refund none of the 7 that were left of a sale of 10. Every till would lose all its earlier sales at the switch. |
+| The till brings the earlier refunds as evidence | A thief leaves them out. Nothing short of every receipt since the sale proves that there are no more. |
+| Nodes count the earlier refunds at the switch | They have pruned different blocks, and would compute different roots. |
+| Count them in version 4 already | That changes the state roots of a released version. |
+| An owner key first writes each refunded sale's tally, from the index's list, and then opens the earlier sales to its tills | Sound, if that index is whole. But tills stop until each shop has done it, and it takes a new kind of payment for one switch. Not built. |
+
+So the hole stays. The same thief can give back every sale that was *not* refunded, so it adds the refunded share to that loss, and only for sales from before the switch. Up to then such a key could pay anybody.
+
 ## What it costs
 
 `go test ./chain -bench RefundEvidence`, on a busy Xeon with SHA instructions. Each time is the best of 40 runs of 300.
