@@ -1,5 +1,5 @@
 // An account's view: its balance, its keys, its totals for the last days, and its history with filters.
-import { count, element, formatAmount, short } from "../js/dom.js";
+import { count, element, formatAmount, short, spell } from "../js/dom.js";
 import { movesMoney } from "../js/kinds.js";
 import { ask, known } from "./api.js";
 import { askHistory, notHeld } from "./history.js";
@@ -17,10 +17,11 @@ export async function account({ from, to, direction, reference, page }, key) {
   const history = await askHistory(key, { ...filters, from: start, page, tz: zone, limit: 25, level: "locked" }).catch(notHeld);
   const filtered = Object.values(filters).some(Boolean);
   const { as_of: asOf, unknown } = history;
+  const shown = history.payments?.length ? spell(address) : key; // One without payments may be a typo.
   return {
-    title: `Account ${short(address)}`, moves: !page, live: asOf?.stale,
+    title: `Account ${short(shown)}`, moves: !page, live: asOf?.stale,
     content: [
-      headline("Account", mono(address)),
+      headline("Account", mono(shown)),
       ...(await Promise.all([balance(address), keysCard(address), totals(address, filters, asOf?.time ?? Date.now())])),
       card("History", faint(asOf ? `As of block ${count(asOf.block)}` : ""), filterForm(address, filters, filtered),
         element("div", {}, ...(unknown ? [cannotKnow(unknown)] : listOf(history, address, filters, filtered))),

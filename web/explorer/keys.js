@@ -1,5 +1,5 @@
 // What the explorer says of an account's keys and guardian, and of changes to them.
-import { element, formatAmount, link, plural } from "../js/dom.js";
+import { element, formatAmount, link, plural, spell } from "../js/dom.js";
 import { ask } from "./api.js";
 import { card, facts, money, mono, time, warning } from "./parts.js";
 
@@ -20,7 +20,7 @@ const describePeriod = (period) => (period ? ` every ${period === "month" ? peri
 
 function describeKey(key, grant) {
   return {
-    Key: key && mono(key),
+    Key: key && mono(spell(key)),
     May: grant.rights?.join(", "),
     "Each payment": grant.max_payment && element("span", {}, "Up to ", money(formatAmount(grant.max_payment))),
     Budget: grant.budget && element("span", {}, money(formatAmount(grant.budget)), describePeriod(grant.period)),
@@ -37,7 +37,7 @@ export async function keysCard(address) {
   return card("Keys", "",
     stopped ? warning(changes.stop_account) : "",
     recovery_due ? warning("Unless the owner objects, a new key replaces all others at ", time(1000 * recovery_due), ".") : "",
-    facts({ Guardian: guardian && accountLink(guardian.account), Delay: guardian && duration(guardian.delay_seconds), "New key": recovery_key && mono(recovery_key) }),
+    facts({ Guardian: guardian && accountLink(guardian.account), Delay: guardian && duration(guardian.delay_seconds), "New key": recovery_key && mono(spell(recovery_key)) }),
     element("details", { id: "keys", open: document.getElementById("keys")?.open }, element("summary", {}, plural(keys.length, "key")),
       ...keys.map((key) => facts({ ...describeKey(key.key, key), Spent: key.budget && money(formatAmount(key.spent ?? "0")) }))));
 }

@@ -1,5 +1,5 @@
 // The pieces that the explorer's views are made of.
-import { count, element, formatAmount, link, short, whyDeclined } from "../js/dom.js";
+import { count, element, formatAmount, link, short, spell, whyDeclined } from "../js/dom.js";
 import { effectOf, hasAmount, kindOf } from "../js/kinds.js";
 import { known } from "./api.js";
 
@@ -45,8 +45,8 @@ export const cannotKnow = (why) => warning(`This index cannot know: ${why}.`);
 // lacksEarlier goes under a list that has reached the oldest payment that the index has.
 export const lacksEarlier = ({ since }) => (since ? warning(`There may be earlier ones: this index begins at ${formatTime(since)}.`) : "");
 
-export function shortLink(kind, hex) {
-  return Object.assign(link(kind, hex, short(hex)), { className: "mono", title: hex });
+export function shortLink(kind, hex, shown = spell(hex)) {
+  return Object.assign(link(kind, hex, short(shown)), { className: "mono", title: shown });
 }
 
 // Issuing money, redeeming it and other administrative acts have the zero address in place of an account.

@@ -42,7 +42,7 @@ async function withoutPrefix(name) {
 }
 
 export async function withReference(account, text) {
-  const title = element("span", {}, "Payments of ", shortLink("account", account));
+  const title = element("span", {}, "Payments of ", shortLink("account", account, account));
   const { payments, next, as_of, unknown, refusal } = await askHistory(account, { reference: text, limit: 5 })
     .catch(excuse("invalid_request"))
     .catch((error) => (error.reason === "forbidden" ? { refusal: error.message } : notHeld(error)));

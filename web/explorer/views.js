@@ -1,6 +1,6 @@
 // The explorer's views. Each returns a title and its content. It is live if it is likely to change
 // within a second, and it moves if its rows would then shift under the pointer.
-import { count, element, formatAmount, link, plural, short, whyDeclined } from "../js/dom.js";
+import { count, element, formatAmount, link, plural, short, spell, whyDeclined } from "../js/dom.js";
 import { effectOf, hasAmount, kindOf, outcomeOf, titleOf } from "../js/kinds.js";
 import { account } from "./account.js";
 import { ask, known } from "./api.js";
@@ -148,7 +148,7 @@ async function payment({ page }, id) {
         "Of the hold": found.of_hold && mono(link("payment", found.of_hold.hold)),
         ...(found.hold && describeHold(found.hold, found.payee)),
         ...(found.key_change && describeKeyChange(found)),
-        "Signed by key": found.signer && mono(found.signer),
+        "Signed by key": found.signer && mono(spell(found.signer)),
         Reference: found.reference && reference(found.reference),
         Refunds: original,
         Block: element("span", {}, found.chain_id ? `${count(found.block)} of an ended chain` : link("block", found.block, count(found.block)), faint(`, part ${found.part}, through validator ${found.lane}`)),

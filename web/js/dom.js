@@ -1,6 +1,8 @@
 // Building elements, and showing the chain's values. Nothing here parses HTML,
 // so a reference that a stranger put in a payment is only ever text.
 
+import { formatAddress } from "./sdk.js";
+
 export const byId = (id) => document.getElementById(id);
 
 export function element(tag, properties = {}, ...children) {
@@ -34,7 +36,10 @@ export function formatAmount(millionths) {
   return `${BigInt(digits.slice(0, -6)).toLocaleString("en")}.${digits.slice(-6).replace(/0{1,4}$/, "")}`;
 }
 
-export const link = (kind, key, text = String(key)) => element("a", { href: `#/${kind}/${key}` }, text);
+// People copy what they see, so an address has its checksum. Give it only one from the chain: it would vouch for a typo too.
+export const spell = (key) => (/^0x[0-9a-f]{40}$/.test(key) ? formatAddress(key) : String(key));
+
+export const link = (kind, key, text = spell(key)) => element("a", { href: `#/${kind}/${key}` }, text);
 
 const palette = ["#3f7fd9", "#ee8b3a", "#2fa889", "#a873d8", "#dfb92e", "#e0709c", "#45b8d4", "#86a93f"];
 

@@ -1,5 +1,5 @@
 // The till: a wallet that lives in this page, and a shop that it pays.
-import { byId, formatAmount, isBusy, link, millis, setBusy, setText, short, whyDeclined } from "./dom.js";
+import { byId, formatAmount, isBusy, link, millis, setBusy, setText, short, spell, whyDeclined } from "./dom.js";
 import { qrCode } from "./qr.js";
 import { Client, DeclinedError, Key, formatRequest, parseAmount } from "./sdk.js";
 import { nextOrder, openWallet, shopSeed } from "./wallet.js";
@@ -116,7 +116,7 @@ class Till {
       mark(level, receipt);
     }
     this.#readPurses();
-    note("Payment ", link("payment", receipt.id, short(receipt.id)), " came from ", link("account", receipt.payer, short(receipt.payer)), ".");
+    note("Payment ", link("payment", receipt.id, short(receipt.id)), " came from ", link("account", receipt.payer, short(spell(receipt.payer))), ".");
   }
 
   async #showRequest(amount, lifetimeSeconds) {

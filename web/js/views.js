@@ -1,5 +1,5 @@
 // What a search shows of a payment, an account or a block. Each view returns its content, and a title if it has a better one than the link gave.
-import { count, element, formatAmount, laneChip, link, plural, short, whyDeclined } from "./dom.js";
+import { count, element, formatAmount, laneChip, link, plural, short, spell, whyDeclined } from "./dom.js";
 import { proposerOf } from "./chain.js";
 import { effectOf, hasAmount, kindOf, outcomeOf, titleOf } from "./kinds.js";
 import { legs, slotMillis, sourceOf, totalOf } from "./sdk.js";
@@ -62,7 +62,7 @@ async function account(feed, address) {
   const [final, locked, provisional] = await Promise.all(["final", "locked", "provisional"].map(read));
   const figures = ({ balance, held = "0" }) => formatAmount(balance) + (held === "0" ? "" : `, and another ${formatAmount(held)} held`);
   const content = [facts({
-    Address: mono(address),
+    Address: mono(provisional.balance === "0" ? address : spell(address)),
     "Final balance": element("b", {}, figures(final)),
     Locked: figures(locked),
     Provisional: figures(provisional),

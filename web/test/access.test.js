@@ -3,6 +3,7 @@ import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { mkdirSync, readFileSync, writeFileSync } from "node:fs";
 import { after, afterEach, before, beforeEach, test } from "node:test";
+import { formatAddress } from "../js/sdk.js";
 import { kestrel, startBrowser, startDevnet, startIndex } from "./harness.js";
 
 let devnet, browser, page, problems, requests;
@@ -88,7 +89,7 @@ test("a token for two accounts lists and searches them, and is not told that oth
   await page.goto(index);
   await give(tokens.two);
   await shows("h1", "Your accounts");
-  assert.deepEqual((await page.locator("td.address").allTextContents()).sort(), accounts.slice(1, 3).sort());
+  assert.deepEqual((await page.locator("td.address").allTextContents()).sort(), accounts.slice(1, 3).map(formatAddress).sort());
   assert.ok(await page.isHidden("#lists"));
   await search("1");
   await shows(".payments tr", /\+1refunded 1\+36\.00/);

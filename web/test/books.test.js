@@ -2,6 +2,7 @@
 import assert from "node:assert/strict";
 import { after, afterEach, before, beforeEach, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { formatAddress } from "../js/sdk.js";
 import { kestrel, startBrowser, startDevnet, startIndex } from "./harness.js";
 
 let devnet, browser, page, problems;
@@ -91,7 +92,7 @@ test("a history calls held only what still is", async () => {
 
 test("only an open hold says what each payee would get, the shop too", async () => {
   await visit(`payment/${open.id}`);
-  assert.match(await page.textContent(".facts"), new RegExp(`If all is captured${shop} gets 27.00 XTS${platform} gets 3.00 XTS`));
+  assert.match(await page.textContent(".facts"), new RegExp(`If all is captured${formatAddress(shop)} gets 27.00 XTS${formatAddress(platform)} gets 3.00 XTS`));
   await visit(`payment/${released.id}`);
   assert.doesNotMatch(await page.textContent(".facts"), /If all is captured|gets|Still held/);
 });
@@ -186,7 +187,7 @@ test("a declined split shows a part's payee what it was to get", async () => {
   await visit(`account/${platform}`);
   assert.deepEqual([await cell(declined, "to"), await cell(declined, "amount s")], ["this account +1", "7.00"]);
   await visit(`payment/${declined.id}`);
-  assert.match(await page.textContent(".facts"), new RegExp(`${shop} was to get 4,993.00 XTS${platform} was to get 7.00 XTS`));
+  assert.match(await page.textContent(".facts"), new RegExp(`${formatAddress(shop)} was to get 4,993.00 XTS${formatAddress(platform)} was to get 7.00 XTS`));
 });
 
 test("a reference that looks like a block's number is found", async () => {
@@ -311,8 +312,8 @@ test("the devnet's page says what has become of a hold, and calls paid only what
 
 test("the devnet's page shows held money, and each payee's part", async () => {
   assert.match(await dialog(`account/${payer}`), /Final balance[\d.]+, and another 20\.00 held/);
-  assert.match(await dialog(`payment/${split.id}`), new RegExp(`^Payment: .*Outcomepaid.*${shop} gets 36.00${platform} gets 4.00`));
-  assert.match(await dialog(`payment/${declined.id}`), new RegExp(`${platform} was to get 7.00`));
+  assert.match(await dialog(`payment/${split.id}`), new RegExp(`^Payment: .*Outcomepaid.*${formatAddress(shop)} gets 36.00${formatAddress(platform)} gets 4.00`));
+  assert.match(await dialog(`payment/${declined.id}`), new RegExp(`${formatAddress(platform)} was to get 7.00`));
 });
 
 test("on a phone, the search's hint fits and the header's links can be tapped", async () => {
@@ -338,4 +339,17 @@ test("the till's order numbers go on after a reload", async () => {
     assert.equal(new URL(await page.textContent("#request-uri")).searchParams.get("reference"), want);
     await page.reload();
   }
+});
+
+test("both pages show an address with its checksum, but add none to one that may be a typo", async () => {
+  const spelled = (await kestrel("key", "show", key(1), "--json")).address;
+  for (const path of [`account/${shop}`, `payment/${split.id}`]) {
+    assert.ok((await dialog(path)).includes(spelled), path);
+    await visit(path);
+    await shows("main", spelled);
+  }
+  const unused = `0x${"abcdef".repeat(6)}abcd`;
+  assert.ok((await dialog(`account/${unused}`)).includes(unused));
+  await visit(`account/${unused}`);
+  await shows("main", unused);
 });

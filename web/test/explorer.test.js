@@ -3,6 +3,7 @@ import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { readFileSync, writeFileSync } from "node:fs";
 import { after, before, test } from "node:test";
+import { formatAddress } from "../js/sdk.js";
 import { kestrel, startBrowser, startDevnet, startIndex } from "./harness.js";
 
 const hostile = "<img src=x onerror=alert(1)>";
@@ -71,7 +72,7 @@ test("search finds a payment, with its parties, time, level and refunds", async 
   await shows("main", "2.00 of 12.50 given back");
   assert.equal(page.url(), `${devnet.index}/#/payment/${sale.id}`);
   const facts = await page.locator(".facts div").allTextContents();
-  for (const fact of [`Time${inKolkata(sale.time)}`, `From${sale.payer}`, `To${sale.payee}`, `Reference${hostile}`]) {
+  for (const fact of [`Time${inKolkata(sale.time)}`, `From${formatAddress(sale.payer)}`, `To${formatAddress(sale.payee)}`, `Reference${hostile}`]) {
     assert.ok(facts.includes(fact), `${fact} is not among ${facts}`);
   }
   await page.click(`td a[href='#/payment/${refund.id}']`);
@@ -384,7 +385,7 @@ test("an authorization shows its limits, and a payment the key that signed it", 
   await shows("h1", "Change of keys");
   await shows("main", /30\.00.* every month/);
   await page.goto(`${devnet.index}/#/payment/${receipt.id}`);
-  await shows("main", new RegExp(`Signed by key\\s*${receipt.signer}`));
+  await shows("main", new RegExp(`Signed by key\\s*${formatAddress(receipt.signer)}`));
   const manage = (...args) => kestrel("key", ...args, "--json", "--node", devnet.validators.join());
   await manage("guardian", key(1), "--key", key(0));
   await manage("recover", key(0), key(2), "--key", key(1));
