@@ -200,6 +200,26 @@ func TestOnlyVersion5HasTheNewRefundsAndOnlyEarlierOnesTheOld(t *testing.T) {
 	}
 }
 
+func TestARefundMayNameAFenceButASeizureMayNot(t *testing.T) {
+	s := newRefundScene(6)
+	for _, e := range []*RefundEvidence{s.evidence(), s.proven(3, 3)} {
+		fenced := must(s.refund(e, 1).WithRefundFence(7))
+		key, _ := fenced.FenceKey()
+		if err := s.signed(fenced, e).CheckEvidence(); err != nil || fenced.Fence() != 7 || key != RefundFenceKey(s.sale.ID, s.sale.Payee) {
+			t.Errorf("it names the fence %d under %x: %v", fenced.Fence(), key.Bytes(), err)
+		}
+		if fenced.isUnproven() != (e.Paid == nil) {
+			t.Error("a fence changes whether it counts as proven")
+		}
+	}
+	act := s.seizure()
+	seized := act.seizedPayment()
+	seized.swap = must(Purchase{Details: seized.swap}.WithRefundFence(NoFence)).Details
+	if _, err := Decode[Act](act.Append(nil)); err == nil {
+		t.Error("a seizure names a fence")
+	}
+}
+
 func FuzzRefund(f *testing.F) {
 	s := newRefundScene(6)
 	fuzzEncoding(f, s.refund(s.proven(3, 3), 1))
