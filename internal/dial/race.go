@@ -67,18 +67,24 @@ func (r *Race[T]) discard(outcomes <-chan outcome[T], count int) {
 	}
 }
 
-// order returns the servers' indexes, with the last winner's first.
+// order returns the servers' indexes, from the last winner's on and then around.
 func (r *Race[T]) order(name string, servers []string) (order []int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for i, server := range servers {
-		if server == r.winners[name] {
-			order = slices.Insert(order, 0, i)
-		} else {
-			order = append(order, i)
-		}
+	first := max(slices.Index(servers, r.winners[name]), 0)
+	for i := range servers {
+		order = append(order, (first+i)%len(servers))
 	}
 	return order
+}
+
+// passOver lets the next race begin after a winner that has turned out to be of no use, unless another has won since.
+func (r *Race[T]) passOver(name string, servers []string, winner string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.winners[name] == winner {
+		r.winners[name] = servers[(slices.Index(servers, winner)+1)%len(servers)]
+	}
 }
 
 func (r *Race[T]) remember(name, winner string) {
