@@ -43,6 +43,9 @@ interface Waiter {
   reject(error: Error): void;
 }
 
+/** For each URL, the turn of its name's addresses. It moves on when a connection does not open. */
+const turns = new Map<string, number>();
+
 /** One WebSocket to one node, with any number of calls and at most one subscription. */
 export class Connection {
   /** It has no token. */
@@ -61,6 +64,7 @@ export class Connection {
   sentAhead: Promise<Payment> | undefined;
 
   readonly #socket: WebSocket;
+  readonly #turn: number;
   /** Calls wait under their ids. */
   readonly #waiters = new Map<number | "open" | "event", Waiter>();
   readonly #events: { event: NodeEvent; characters: number }[] = [];
@@ -84,6 +88,7 @@ export class Connection {
     private readonly payment?: Hex,
   ) {
     this.url = redact(url);
+    this.#turn = turns.get(this.url) ?? 0;
     // A browser can set no other header.
     const notes = greets ? [`kestrel.protocol.${LATEST_PROTOCOL}`, "kestrel.greeting"] : [];
     if (token !== undefined) notes.push(`kestrel.token.${token}`);
@@ -91,7 +96,7 @@ export class Connection {
     const subprotocols = notes.length === 0 ? [] : ["kestrel.json", ...notes];
     if (greets) this.#early = [];
     try {
-      this.#socket = new WebSocket(url.replace(/^http/, "ws"), subprotocols, ...socketOptions(url));
+      this.#socket = new WebSocket(url.replace(/^http/, "ws"), subprotocols, ...socketOptions(url, this.#turn));
     } catch {
       // The platform's own error would quote the token.
       throw token === undefined
@@ -124,6 +129,7 @@ export class Connection {
       await this.#wait("open", patienceMs + throttle.delayMs(performance.now()));
     } catch (failure) {
       throttle.failed(performance.now());
+      turns.set(this.url, Math.max(turns.get(this.url) ?? 0, this.#turn + 1));
       throw failure;
     }
   }

@@ -36,3 +36,13 @@ export function overlappingLookup(
     usual(host, options, finish);
   };
 }
+
+/** Returns a lookup whose addresses begin so many places further on. Node keeps to the first that takes a connection, as a frozen server's kernel does. */
+export function rotated(lookup: LookupFunction, places: number): LookupFunction {
+  return (host, options, callback) =>
+    lookup(host, options, (error, found, family) => {
+      if (!Array.isArray(found)) return callback(error, found, family);
+      const first = places % found.length;
+      callback(error, [...found.slice(first), ...found.slice(0, first)]);
+    });
+}

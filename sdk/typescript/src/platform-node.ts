@@ -6,7 +6,7 @@ import http from "node:http";
 import https from "node:https";
 import type { LookupFunction } from "node:net";
 import os from "node:os";
-import { overlappingLookup } from "./lookup-node.js";
+import { overlappingLookup, rotated } from "./lookup-node.js";
 
 /** An Ed25519 private key in PKCS #8 is these bytes and then the seed (RFC 8410). */
 const PKCS8_PREFIX = Buffer.from("302e020100300506032b657004220420", "hex");
@@ -38,10 +38,12 @@ export function uptimeMs(): number {
 }
 
 /** The ws package ignores Node's global agents. They lead to a proxy under NODE_USE_ENV_PROXY, or if the program has replaced them. */
-export function socketOptions(url: string): [] | [{ agent: http.Agent } | { lookup: LookupFunction }] {
+export function socketOptions(url: string, turn: number): [] | [{ agent: http.Agent } | { lookup: LookupFunction }] {
   const { Agent, globalAgent: agent } = /^(https|wss):/i.test(url) ? https : http;
   const { options } = agent as { options?: { proxyEnv?: object } };
-  return agent.constructor !== Agent || options?.proxyEnv ? [{ agent }] : [{ lookup: overlappingLookup() }];
+  return agent.constructor !== Agent || options?.proxyEnv
+    ? [{ agent }]
+    : [{ lookup: rotated(overlappingLookup(), turn) }];
 }
 
 /** Node holds no WebSocket back. */

@@ -17,8 +17,8 @@ export function uptimeMs(): number {
   return 0;
 }
 
-/** Returns any further arguments for a WebSocket. A browser finds its proxy by itself. */
-export function socketOptions(_url: string): [] {
+/** Returns any further arguments for a WebSocket. A browser finds its proxy by itself, and chooses among addresses. */
+export function socketOptions(_url: string, _turn: number): [] {
   return [];
 }
 
