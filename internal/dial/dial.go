@@ -8,7 +8,6 @@ import (
 	"context"
 	"net"
 	"net/netip"
-	"sync/atomic"
 	"time"
 )
 
@@ -41,7 +40,7 @@ func through(lookup func(context.Context, string) ([]string, error), dial Func) 
 		conn, failures := connections.First(ctx, address, ips, func(ctx context.Context, ip string) (net.Conn, error) {
 			conn, err := dial(ctx, network, net.JoinHostPort(ip, port))
 			if tcp, ok := conn.(*net.TCPConn); ok && len(ips) > 1 {
-				conn = &trial{TCPConn: tcp, failed: func() { connections.passOver(address, ips, ip) }}
+				conn = newTrial(tcp, func() { connections.passOver(address, ips, ip) })
 			}
 			return conn, err
 		})
@@ -50,29 +49,6 @@ func through(lookup func(context.Context, string) ([]string, error), dial Func) 
 		}
 		return conn, nil
 	}
-}
-
-// A trial is a connection to one of a name's several addresses. A frozen server's kernel still takes connections,
-// so it would win every race. It has failed if its caller gives up before a byte has come.
-type trial struct {
-	*net.TCPConn
-	settled atomic.Bool
-	failed  func()
-}
-
-func (t *trial) Read(p []byte) (int, error) {
-	n, err := t.TCPConn.Read(p)
-	if n > 0 {
-		t.settled.Store(true)
-	}
-	return n, err
-}
-
-func (t *trial) Close() error {
-	if !t.settled.Swap(true) {
-		t.failed()
-	}
-	return t.TCPConn.Close()
 }
 
 func isIP(host string) bool {

@@ -3,10 +3,7 @@ package dial
 import (
 	"context"
 	"errors"
-	"io"
 	"net"
-	"net/http"
-	"net/http/httptest"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -39,39 +36,6 @@ func TestASilentAddressCostsItsHeadStartOnce(t *testing.T) {
 			}
 		}
 	})
-}
-
-func TestAnAddressThatTakesConnectionsAndSaysNothingIsPassedOver(t *testing.T) {
-	frozen, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer frozen.Close()
-	well := httptest.NewServer(http.NotFoundHandler())
-	defer well.Close()
-	connections.remember("shop.test:1", "")
-	lookup := func(context.Context, string) ([]string, error) {
-		return []string{"127.0.0.1", "127.0.0.2", "127.0.0.3"}, nil
-	}
-	// The second address refuses.
-	servers := map[string]string{"127.0.0.1:1": frozen.Addr().String(), "127.0.0.3:1": well.Listener.Addr().String()}
-	dial := through(lookup, func(ctx context.Context, network, address string) (net.Conn, error) {
-		if servers[address] == "" {
-			return nil, errors.New("refused")
-		}
-		return new(net.Dialer).DialContext(ctx, network, servers[address])
-	})
-	for i, want := range []net.Listener{frozen, well.Listener, well.Listener} {
-		conn, err := dial(t.Context(), "tcp", "shop.test:1")
-		if err != nil || conn.RemoteAddr().String() != want.Addr().String() {
-			t.Fatalf("connection %d is not to %s: %v", i, want.Addr(), err)
-		}
-		if want != frozen {
-			_, _ = io.WriteString(conn, "GET / HTTP/1.0\r\n\r\n")
-			_, _ = io.ReadAll(conn)
-		}
-		_ = conn.Close()
-	}
 }
 
 func TestARaceReleasesItsLosersAndReportsEveryFailure(t *testing.T) {

@@ -316,6 +316,7 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 
 ## Clients, the index and webhooks
 
+- [A name's frozen first address won every race](frozen-address-wins-every-race.md)
 - [An abandoned node made a paid request "expired"](abandoned-node-makes-a-paid-request-expired.md)
 - [After a forced restart, an archive could not prove its earlier receipts](archive-receipts-unprovable-after-a-forced-restart.md)
 - [An archive that could not get the first blocks never made its tiles](archive-without-the-genesis-proves-nothing-after-a-forced-restart.md)
