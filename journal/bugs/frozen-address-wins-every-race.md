@@ -7,7 +7,7 @@
 **Cause.** `internal/dial` raced only TCP's handshake, which a frozen server's kernel completes. The winner was then remembered. Node does the same.
 
 **Fix.** If a new connection to one of several addresses brings no byte within a second, or before it is closed, the next one begins at the following address. The SDK moves on when a WebSocket does not open.
-Subscribers and commands then went on within 5 s.
+Subscribers and commands then went on after 2 to 6 s, and the webhook after 18.
 
 **Not chosen.** Taking the addresses in turn needs no wrapper, but sends half of all new connections to the frozen server. Repeating a slow query at the next address would double the load on an index that is merely busy.
 
