@@ -6,6 +6,7 @@ import (
 
 	"kestrel/internal/lab/disktest"
 	"kestrel/internal/lab/netem"
+	"kestrel/internal/lab/waittrace"
 	"kestrel/internal/node/daemon"
 	"kestrel/internal/transport"
 )
@@ -17,11 +18,17 @@ type emulationFlags struct {
 	MarkerLifetime time.Duration `hidden:"" help:"For tests: replaces the 15 minutes for which a marker lasts. All validators need the same."`
 	AnchorAnywhere bool          `hidden:"" help:"For devnets: lets the anchor share a file system with the data and the key."`
 	AnchorDelay    time.Duration `hidden:"" help:"For benchmarks: adds this to each sync of the anchor."`
+	TraceWaits     string        `hidden:"" help:"For benchmarks: notes in this file when the node handles each sub-block and partial block."`
 	HoldUnsynced   bool          `hidden:"" help:"For tests: keeps what the database has not synced in this process, so that a kill loses it as a power cut would."`
 }
 
 // Apply implements cli.NodePlugin.
-func (f *emulationFlags) Apply(s *daemon.Settings, api net.Listener) (net.Listener, error) {
+func (f *emulationFlags) Apply(s *daemon.Settings, api net.Listener) (_ net.Listener, err error) {
+	if f.TraceWaits != "" {
+		if s.Trace, err = waittrace.Open(f.TraceWaits); err != nil {
+			return nil, err
+		}
+	}
 	if s.AnchorAnywhere, s.AnchorDelay = f.AnchorAnywhere, f.AnchorDelay; f.HoldUnsynced {
 		disktest.HoldUnsynced()
 	}

@@ -21,6 +21,7 @@ import (
 	"kestrel/internal/lab/geo"
 	"kestrel/internal/lab/load"
 	"kestrel/internal/lab/scenario"
+	"kestrel/internal/lab/waittrace"
 	"kestrel/internal/wait"
 )
 
@@ -105,7 +106,7 @@ func (r *run) shape() devnet.Config {
 		Validators: s.Validators, Readers: s.Readers, Accounts: s.Accounts, LaterAccounts: s.LaterAccounts, Balance: chain.Amount(s.Balance),
 		EthereumAccounts: r.ethereumAccounts, Map: s.Map, Dir: r.Dir, Program: r.Program,
 		SecureReaders: r.Tills+r.TillStorm > 0, ReaderCores: r.ReaderCores, PeakRate: s.PeakRate(),
-		AnchorSync: time.Duration(s.AnchorSync), LoseUnsynced: s.LoseUnsynced,
+		AnchorSync: time.Duration(s.AnchorSync), LoseUnsynced: s.LoseUnsynced, TraceWaits: true,
 	}
 }
 
@@ -194,7 +195,7 @@ func (r *run) measure(ctx context.Context, history io.Writer) (_ *Report, err er
 		KeyMix:  devnet.KeyMix(r.Scenario.P256Percent),
 		Network: r.network.Genesis.Network, Validators: Endpoints(r.network.Validators), Readers: Endpoints(r.network.Readers),
 		LaterAccounts: r.Scenario.LaterAccounts, Map: r.Scenario.Map, FarDialer: r.network.ClientDialer, Tills: r.Tills, PublicReaders: r.shape().SecureReaders,
-		Schedule: r.schedule, Balance: chain.Amount(r.Scenario.Balance), Clients: r.Clients, GoClientPercent: r.GoClientPercent, TapPercent: r.TapPercent, JSONSends: r.JSONSends, History: history, Progress: r.Progress,
+		Schedule: r.schedule, Balance: chain.Amount(r.Scenario.Balance), Clients: r.Clients, GoClientPercent: r.GoClientPercent, TapPercent: r.TapPercent, JSONSends: r.JSONSends, SampleWaits: true, History: history, Progress: r.Progress,
 	})
 	if err != nil {
 		return nil, err
@@ -222,7 +223,8 @@ func (r *run) measure(ctx context.Context, history io.Writer) (_ *Report, err er
 	}
 	report := r.report(results, usage)
 	report.Proven, report.Sealed = proven, r.sealLag
-	return report, nil
+	report.Waits, err = waittrace.Explain(r.start, results.Samples, r.network.Path("logs"))
+	return report, err
 }
 
 // offer runs the load and the faults until all has come to rest, and returns what each node spent on the load.

@@ -12,6 +12,7 @@ import (
 	"kestrel/internal/lab/devnet"
 	"kestrel/internal/lab/load"
 	"kestrel/internal/lab/scenario"
+	"kestrel/internal/lab/waittrace"
 )
 
 // A Report is what a run measured and what its check found.
@@ -21,6 +22,8 @@ type Report struct {
 	// CPU is the mean for one node, and Memory the largest.
 	CPU    ByRole `json:"cpu_us_per_payment"`
 	Memory ByRole `json:"peak_rss_mib"`
+	// Waits is set if any sampled purchase reached its shop.
+	Waits *waittrace.Report `json:"waits,omitempty"`
 	// Hosts is empty where the system does not count stolen time.
 	Hosts []HostTime `json:"hosts,omitempty"`
 
@@ -156,6 +159,9 @@ func (r *Report) String() string {
 		fmt.Fprintf(&text, "; %.1f s from the command to the load", float64(r.Startup)/1000)
 	}
 	fmt.Fprintln(&text)
+	if r.Waits != nil {
+		fmt.Fprintf(&text, "\n%s", r.Waits)
+	}
 	if len(r.Hosts) > 0 {
 		fmt.Fprintf(&text, "\n%s", hostTable(r.Hosts))
 	}

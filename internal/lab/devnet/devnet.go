@@ -24,6 +24,7 @@ import (
 	"kestrel/internal/lab/geo"
 	"kestrel/internal/lab/netem"
 	"kestrel/internal/lab/ports"
+	"kestrel/internal/lab/waittrace"
 	"kestrel/internal/protocol/chaintime"
 	"kestrel/internal/state/genesis"
 )
@@ -56,6 +57,8 @@ type Config struct {
 	// Dir is kept, and a network started in it again carries on from its disks.
 	// Without it, the network lives in a temporary folder.
 	Dir string
+	// TraceWaits has each node write a file for package waittrace, beside its log.
+	TraceWaits bool
 	// PeakRate is the most payments a second to expect. The nodes reserve memory for a high one.
 	PeakRate float64
 	// FirstPort is where the search for free ports starts. Without it, anywhere will do.
@@ -272,6 +275,9 @@ func (n *Network) newNode(role api.Role, index int, address string) *Node {
 	node.arguments = []string{string(role), "--genesis", n.folder.genesis(), "--share-genesis", "--data", node.data, "--listen", listenOn(address)}
 	if n.config.Share != nil {
 		node.arguments = append(node.arguments, openToEveryone)
+	}
+	if n.config.TraceWaits {
+		node.arguments = append(node.arguments, "--trace-waits", n.Path("logs/"+name+waittrace.Suffix))
 	}
 	if n.Emulates() {
 		node.arguments = append(node.arguments, "--emulate", n.folder.emulation(), "--emulate-as", name)

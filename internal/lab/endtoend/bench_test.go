@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -35,6 +36,13 @@ type report struct {
 			Captures    int
 			Refunds     int
 			ByAddedKeys int `json:"by_added_keys"`
+		}
+	}
+	Waits struct {
+		Traced, Untraced int
+		Steps            []struct {
+			Name string
+			Mean float64 `json:"mean_ms"`
 		}
 	}
 	Proven  *struct{ Epoch int }
@@ -86,6 +94,16 @@ func TestAPlainRun(t *testing.T) {
 			}
 			if sites := lastLine[report](t, output).Sites; len(sites) != map[string]int{"regions": 5}[name] {
 				t.Errorf("the sites are %+v", sites)
+			}
+			waits := lastLine[report](t, output).Waits
+			if waits.Traced < 200 || waits.Untraced > waits.Traced/10 {
+				t.Errorf("too little was traced: %+v", waits)
+			}
+			for _, step := range waits.Steps {
+				// The others can be too quick to show, or overlap with the next.
+				if name == "regions" && step.Mean == 0 && slices.Contains([]string{"until it is accepted", "its cut, and to the proposer", "waiting for the beat", "to the shop's validator", "to the read node"}, step.Name) {
+					t.Errorf("nothing waited in the step %q: %+v", step.Name, waits)
+				}
 			}
 			fields := lastLine[map[string]any](t, output)
 			for _, field := range strings.Fields(`offered accepted refused paid declined dropped unanswered revoked sent_twice violations

@@ -69,6 +69,9 @@ func TestSeparateHostsAgreeOnTheirFaultsAndMakeOneCheckedReport(t *testing.T) {
 	if hosts := lastLine[struct{ Hosts []any }](t, string(text)).Hosts; runtime.GOOS == "linux" && len(hosts) != 4 {
 		t.Errorf("the stolen time is given for %v", hosts)
 	}
+	if r.Waits.Traced < r.Offered/2 {
+		t.Errorf("too little was traced: %+v", r.Waits)
+	}
 	if metrics, _ := filepath.Glob(filepath.Join(folder, "host*", "metrics", "*.gz")); len(metrics) != 5 {
 		t.Errorf("there are metrics of %v", metrics)
 	}

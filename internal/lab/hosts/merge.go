@@ -15,6 +15,7 @@ import (
 	"kestrel/internal/lab/check"
 	"kestrel/internal/lab/devnet"
 	"kestrel/internal/lab/load"
+	"kestrel/internal/lab/waittrace"
 )
 
 const (
@@ -58,6 +59,13 @@ func Merge(ctx context.Context, dir string, query load.SpanQuery, limits check.L
 	report.Setting.Machine = plan.describe(outcomes)
 	late, tolerated := plan.lateness(outcomes, measured, limits.SharedMachine)
 	report.Unmet, report.Tolerated = slices.Concat(report.Unmet, plan.failures(outcomes, measured.Faults), late), tolerated
+	logs := make([]string, len(plan.Hosts))
+	for i := range logs {
+		logs[i] = filepath.Join(hostDir(dir, i), "logs")
+	}
+	if report.Waits, err = waittrace.Explain(measured.Start, measured.Results.Samples, logs...); err != nil {
+		report.Unmet = append(report.Unmet, "the nodes' traces could not be read: "+err.Error())
+	}
 
 	limits.Faults = faults
 	final, err := wholeChain(dir, outcomes)

@@ -174,6 +174,7 @@ func (p *Plan) shape(dir string) devnet.Config {
 		KeyMix: devnet.KeyMix(p.Scenario.P256Percent),
 		Name:   fmt.Sprint("hosts-", p.Seed), Validators: s.Validators, Readers: s.Readers, Accounts: s.Accounts,
 		Balance: chain.Amount(s.Balance), Map: s.Map, Dir: dir, PeakRate: s.PeakRate(), AnchorSync: time.Duration(s.AnchorSync), LoseUnsynced: s.LoseUnsynced,
+		TraceWaits: true,
 	}
 }
 

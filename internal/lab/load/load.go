@@ -66,6 +66,8 @@ type Config struct {
 	PublicReaders bool
 	// JSONSends makes the wallets send in JSON even to nodes that take the compact encoding.
 	JSONSends bool
+	// SampleWaits fills Results.Samples.
+	SampleWaits bool
 
 	// This host sends part Part of Parts, and with Region only of the wallets at that site.
 	Part, Parts int

@@ -15,6 +15,7 @@ type purchase struct {
 	id     chain.ID
 	shop   *shop
 	funded bool
+	trail  *trail
 
 	rowsSent uint32
 	sends    []*send

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/lab/waittrace"
 )
 
 // Results is all that a load measured, in a form that adds up across hosts.
@@ -31,6 +32,9 @@ type Results struct {
 	// BySite holds the provisional waits again, by where the wallet and shop were. SiteNames is empty without a map.
 	BySite    []Waits  `json:"by_site"`
 	SiteNames []string `json:"site_names,omitempty"`
+
+	// Samples are of the funded purchases, with Config.SampleWaits.
+	Samples []waittrace.Sample `json:"samples,omitempty"`
 
 	// FirstFinal and LastFinal are when the first and the last purchase became final.
 	FirstFinal time.Duration `json:"first_final"`
@@ -149,6 +153,7 @@ func (r *Results) Merge(other *Results) {
 	}
 	r.Duration, r.LastFinal = max(r.Duration, other.Duration), max(r.LastFinal, other.LastFinal)
 	r.add(other.Counts)
+	r.Samples = append(r.Samples, other.Samples...)
 	r.Locked.Merge(&other.Locked)
 	r.Verdict.Merge(&other.Verdict)
 	r.Lag.Merge(&other.Lag)

@@ -35,6 +35,8 @@ type shop struct {
 
 	// passed is the seq up to which it has handled everything as final, and passedBlock that seq's block.
 	passed, passedBlock atomic.Uint64
+	// source names the node that sent the event which it is handling.
+	source string
 	// tail holds what it has been shown since, in order.
 	tail   []sighting
 	locked int // how many of the tail
@@ -43,6 +45,7 @@ type shop struct {
 type arrival struct {
 	event *api.Event
 	at    time.Time
+	from  string
 }
 
 // A sighting is a receipt that a shop was shown. Each region has a shop for every
@@ -60,11 +63,12 @@ func (l *Load) newShop(home *node, sources [][]*node, share api.Share) *shop {
 }
 
 func (s *shop) receive(event *api.Event, arrived time.Time) {
+	next := arrival{event, arrived, s.subscriber.source}
 	if event.Type == api.EventPartial {
-		s.latestShown.Store(&arrival{event, arrived})
+		s.latestShown.Store(&next)
 	}
 	select {
-	case s.arrivals <- arrival{event, arrived}:
+	case s.arrivals <- next:
 	case <-s.load.talkers.ctx.Done():
 	}
 }
@@ -73,6 +77,7 @@ func (s *shop) handleArrivals(ctx context.Context) {
 	for {
 		select {
 		case next := <-s.arrivals:
+			s.source = next.from
 			s.handle(next.event, next.at)
 		case <-ctx.Done():
 			return
@@ -174,6 +179,9 @@ func (s *shop) show(receipts []api.Receipt, now time.Duration) {
 		if p := shard.purchases[receipt.ID]; p != nil && receipt.Outcome.Settles() {
 			seen[i] = sighting{purchase: p, seq: receipt.Seq, outcome: receipt.Outcome}
 			if p.shop == s {
+				if p.reached == 0 {
+					p.trail.show(receipt, s.source, now)
+				}
 				p.reach(chain.Provisional, now)
 				if p.pursuit != nil {
 					p.pursuit.Executed(now-p.pursuit.sentAt, now)

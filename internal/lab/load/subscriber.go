@@ -21,6 +21,8 @@ type subscriber struct {
 
 	mu     sync.Mutex
 	params api.SubscribeParams
+	// source names the node whose events it is handling.
+	source string
 	// opened, if set, is told the seq that a node had reached when it opened a subscription.
 	opened func(seq uint64)
 }
@@ -58,6 +60,7 @@ func (s *subscriber) followOn(ctx context.Context, n *node, conn *client.Conn) {
 	defer cancel()
 	// The lock holds back the first events until the subscription is on record.
 	s.mu.Lock()
+	s.source = n.Name
 	record := history.Subscribed{Exchange: n.exchange(time.Now(), time.Time{}), Subscriber: s.number, Params: s.params}
 	result, err := conn.Subscribe(ctx, s.params, func(event api.Event) {
 		arrived := time.Now()

@@ -107,6 +107,9 @@ func (t *tally) ended(p *purchase, how ending, site int) {
 			if p.AtBusyShop && p.Payee == busyShop {
 				r.BusyShop.Add(provisional)
 			}
+			if sample, sampled := p.sample(); sampled {
+				r.Samples = append(r.Samples, sample)
+			}
 			r.Locked.Add(p.wait(chain.Locked))
 			second.Final.Add(p.wait(chain.Final))
 		}

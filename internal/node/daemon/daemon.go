@@ -21,6 +21,7 @@ import (
 	"kestrel/chain"
 	"kestrel/internal/limit"
 	"kestrel/internal/node/backfill"
+	"kestrel/internal/node/monitor"
 	"kestrel/internal/node/parallel"
 	"kestrel/internal/node/relay"
 	"kestrel/internal/node/rpc"
@@ -72,6 +73,8 @@ type Settings struct {
 	AnchorAnywhere bool
 	AnchorDelay    time.Duration
 	Log            *slog.Logger
+	// Trace is nil outside benchmarks.
+	Trace monitor.Tracer
 }
 
 // Now returns the time on the node's wall clock, and is the only way that a node reads it.
@@ -198,6 +201,9 @@ type Role struct {
 
 // Serve serves the API until the context ends.
 func (d *Daemon) Serve(ctx context.Context, role Role) error {
+	if d.settings.Trace != nil {
+		go d.traceShown(ctx)
+	}
 	s, timed := &d.settings, newStopwatch(role.Node, d.Replica.Blocks, d.Replica.Payments, d.Metrics)
 	mount := map[string]http.Handler{relay.Path: role.Relay, backfill.Path: role.Relay.OnlyFollowers(role.Backfill)}
 	var checked func() bool

@@ -75,7 +75,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	follower := relay.NewFollower(relay.FollowerConfig{
 		Genesis: config.Genesis, Store: d.Store, Replica: d.Replica, Seeds: config.Seeds, Advertise: config.Advertise,
-		Allowed: config.RelayTo, Trusted: config.Trusted, Token: config.Token, TLS: config.TLS, Net: config.Net, Log: config.Log, Metrics: d.Metrics,
+		Allowed: config.RelayTo, Trusted: config.Trusted, Token: config.Token, TLS: config.TLS, Net: config.Net, Log: config.Log, Metrics: d.Metrics, Trace: config.Trace,
 	})
 	node := newNode(follower, d.Replica.Reader)
 	config.Log.Info("read node started", "build", version.Current().String(), "listen", config.Listener.Addr().String(), "seq", d.Replica.Head().Header.Seq)

@@ -63,6 +63,7 @@ type FollowerConfig struct {
 	Net     transport.Net
 	Log     *slog.Logger
 	Metrics *prometheus.Registry
+	Trace   monitor.Tracer
 }
 
 // A Follower keeps a read node's replica current from the tree.

@@ -4,8 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/node/monitor"
 	"kestrel/internal/protocol/branch"
 	"kestrel/internal/protocol/tree"
 	"kestrel/internal/state/replica"
@@ -80,6 +82,9 @@ func (f *Follower) hear(from *uplink, s *status) error {
 func (f *Follower) apply(from *uplink, message any) error {
 	switch message := message.(type) {
 	case frame:
+		if f.config.Trace != nil {
+			f.config.Trace(monitor.Received, f.node.View().Lane, message.Header.Seq, time.Since(message.arrived))
+		}
 		return f.takeFrame(message)
 	case *chain.Certificate:
 		return f.chooser.Certificate(message)

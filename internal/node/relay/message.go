@@ -91,6 +91,8 @@ type grant bool
 type frame struct {
 	replica.Decoded
 	encoded []byte
+	// arrived is when its decoding began.
+	arrived time.Time
 }
 
 // A chunk is a piece of a snapshot.
@@ -298,11 +300,12 @@ func decodeDownward(data []byte, r frameDecoder) (message any, err error) {
 	case kindGrant:
 		message = grant(d.Bool())
 	case kindFrame:
+		arrived := time.Now()
 		decoded, err := r.DecodeFrame(d.Rest())
 		if err != nil {
 			return nil, fmt.Errorf("a partial block: %w", err)
 		}
-		message = frame{Decoded: decoded, encoded: data}
+		message = frame{Decoded: decoded, encoded: data, arrived: arrived}
 	case kindCertificate:
 		certificate := new(chain.Certificate)
 		certificate.Read(d)

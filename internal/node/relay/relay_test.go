@@ -365,7 +365,7 @@ func TestAProposersFalseOutcomeIsShownByNobodyAndCostsNoRelayItsFollowers(t *tes
 			lie.Header.Receipts = chain.ReceiptsRoot(lie.Receipts)
 			lie.Header.Sign(r.network.Network.ID, r.network.ValidatorKeys[lie.Header.Proposer()])
 			if from := middle.upstream.Load(); from != nil {
-				middle.events <- event{from: from, message: frame{replica.Decoded{Frame: &lie.Frame}, encodeFrame(&lie.Frame, r.network)}}
+				middle.events <- event{from: from, message: frame{Decoded: replica.Decoded{Frame: &lie.Frame}, encoded: encodeFrame(&lie.Frame, r.network)}}
 			}
 			time.Sleep(chain.PartialInterval)
 			return count(leaf.falseOutcomes) > 0

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/node/monitor"
 	"kestrel/internal/protocol/consensus"
 	"kestrel/internal/protocol/lane"
 )
@@ -172,6 +173,11 @@ func (b *bodies) verify(batch *chain.Batch, arrived []body) {
 			b.node.core.Reject(culprit, fmt.Errorf("%w in a sub-block of lane %d", chain.ErrSignature, sub.Lane))
 			b.dequeue(sub, false)
 		})
+	}
+	if trace := b.node.Trace; trace != nil {
+		for _, sub := range arrived {
+			trace(monitor.Checked, sub.Lane, sub.Mark.Number, b.node.steady()-sub.arrived)
+		}
 	}
 	stamped := slices.DeleteFunc(slices.Clone(arrived), func(sub body) bool { return sub.stamp == nil || slices.Contains(bad, sub.SubBlock) })
 	b.node.post(func() {

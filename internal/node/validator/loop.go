@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/node/monitor"
+	"kestrel/internal/protocol/consensus"
 	"kestrel/internal/protocol/health"
 )
 
@@ -33,7 +35,7 @@ func (n *node) loop(stop <-chan struct{}, disk *disk) error {
 			return nil
 		}
 		n.busy.Begin()
-		began, executed := n.steady(), n.currentView().Counts.Work
+		began, before := n.steady(), n.currentView()
 		n.handle(first)
 		n.door.observe(&pace)
 		n.chores.assign(n.core.Replica.Chore())
@@ -46,7 +48,8 @@ func (n *node) loop(stop <-chan struct{}, disk *disk) error {
 		disk.request(n.core)
 		disk.save(n.core.Replica.Checkpoint())
 		now := n.steady()
-		pace.Add(now, now-began, int(n.currentView().Counts.Work-executed))
+		pace.Add(now, now-began, int(n.currentView().Counts.Work-before.Counts.Work))
+		n.traceStep(before, now-began)
 		timer.Reset(wake - now)
 		n.busy.End()
 	}
@@ -71,6 +74,14 @@ func (n *node) publish() {
 	n.sealing.followLoop()
 	n.progress.follow(view)
 	n.chores.urgent.Store(view.AwaitsRoot)
+}
+
+// traceStep notes the partial blocks that a turn of the loop has added.
+func (n *node) traceStep(before *consensus.View, took time.Duration) {
+	after := n.currentView()
+	followed := after.Head - min(uint64(after.Counts.Proposed-before.Counts.Proposed), after.Head)
+	n.Trace.NoteUpTo(monitor.Followed, before.Head, followed, took)
+	n.Trace.NoteUpTo(monitor.Proposed, followed, after.Head, took)
 }
 
 // nudge wakes whoever waits on a channel with room for one.

@@ -1,0 +1,202 @@
+package waittrace
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"kestrel/chain"
+	"kestrel/internal/lab/netem"
+	"kestrel/internal/node/monitor"
+)
+
+// A Sample is what the load saw of one purchase. Its times count from the load's start.
+type Sample struct {
+	Scheduled time.Duration `json:"scheduled"`
+	// Sent and Accepted are of the send that took effect, which is in the sub-block with this Lane and Mark.
+	Sent     time.Duration   `json:"sent"`
+	Accepted time.Duration   `json:"accepted"`
+	Lane     chain.Validator `json:"lane"`
+	Mark     uint64          `json:"mark"`
+	// Node showed it to its shop, in the partial block Seq, which arrived at Paid.
+	Node string        `json:"node"`
+	Seq  uint64        `json:"seq"`
+	Paid time.Duration `json:"paid"`
+}
+
+// stepNames are in a payment's order.
+var stepNames = [...]string{
+	"until it is sent", "until it is accepted", "its cut, and to the proposer", "the proposer's check", "waiting for the beat",
+	"the proposer executes", "to the shop's validator", "that one executes", "to the read node", "that one decodes", "it executes", "to the shop",
+}
+
+// A path is one purchase's wait in each step.
+type path [len(stepNames)]time.Duration
+
+func (p *path) total() (sum time.Duration) {
+	for _, wait := range p {
+		sum += wait
+	}
+	return sum
+}
+
+// A Report says where the sampled purchases waited.
+type Report struct {
+	// Traced are the samples in the figures. Untraced have no note from their proposer, or no acceptance.
+	Traced   int    `json:"traced"`
+	Untraced int    `json:"untraced"`
+	Steps    []Step `json:"steps"`
+}
+
+// A Step has the mean wait of all the traced purchases, and that of the 1% which were slowest from end to end.
+type Step struct {
+	Name    string  `json:"name"`
+	Mean    float64 `json:"mean_ms"`
+	Slowest float64 `json:"slowest_1_percent_ms"`
+}
+
+// Explain reads the nodes' files in some folders, and follows each sample through them. Without samples there is no report.
+func Explain(start time.Time, samples []Sample, folders ...string) (*Report, error) {
+	if len(samples) == 0 {
+		return nil, nil
+	}
+	n := newNotes(start, samples)
+	for _, folder := range folders {
+		files, err := os.ReadDir(folder)
+		if err != nil {
+			return nil, err
+		}
+		for _, file := range files {
+			if node, ours := strings.CutSuffix(file.Name(), Suffix); ours {
+				if err := readFile(filepath.Join(folder, file.Name()), func(e entry) { n.add(node, e) }); err != nil {
+					return nil, err
+				}
+			}
+		}
+	}
+	var paths []path
+	for i := range samples {
+		if p, traced := n.follow(&samples[i]); traced {
+			paths = append(paths, p)
+		}
+	}
+	report := &Report{Traced: len(paths), Untraced: len(samples) - len(paths)}
+	slices.SortFunc(paths, func(a, b path) int { return cmp.Compare(b.total(), a.total()) })
+	for step := 0; len(paths) > 0 && step < len(stepNames); step++ {
+		report.Steps = append(report.Steps, Step{stepNames[step], mean(paths, step), mean(paths[:(len(paths)+99)/100], step)})
+	}
+	return report, nil
+}
+
+func mean(paths []path, step int) float64 {
+	var sum time.Duration
+	for i := range paths {
+		sum += paths[i][step]
+	}
+	return math.Round(sum.Seconds()*1e4/float64(len(paths))) / 10
+}
+
+func (r *Report) String() string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "where %d sampled purchases waited for 'paid', in ms; %d more could not be traced\n%-30s%8s%12s\n", r.Traced, r.Untraced, "", "mean", "slowest 1%")
+	all := Step{Name: "all"}
+	for _, s := range r.Steps {
+		all.Mean, all.Slowest = all.Mean+s.Mean, all.Slowest+s.Slowest
+	}
+	for _, s := range append(slices.Clip(r.Steps), all) {
+		fmt.Fprintf(&text, "%-30s%8.1f%12.1f\n", s.Name, s.Mean, s.Slowest)
+	}
+	return text.String()
+}
+
+// clockSlack is how far the hosts' clocks may differ before a note is missed.
+const clockSlack = 50 * time.Millisecond
+
+// notes holds the nodes' entries about the samples.
+type notes struct {
+	start time.Time
+	// bySubject has a key for each sub-block and partial block of a sample.
+	bySubject map[subject][]note
+}
+
+// A subject is a sub-block, or a partial block, which has no lane.
+type subject struct {
+	isSubBlock bool
+	lane       chain.Validator
+	number     uint64
+}
+
+type note struct {
+	node        string
+	step        monitor.Step
+	lane        chain.Validator
+	from, until time.Duration
+}
+
+func newNotes(start time.Time, samples []Sample) *notes {
+	n := &notes{start: start, bySubject: map[subject][]note{}}
+	for _, s := range samples {
+		n.bySubject[subject{true, s.Lane, s.Mark}], n.bySubject[subject{number: s.Seq}] = nil, nil
+	}
+	return n
+}
+
+func (n *notes) add(node string, e entry) {
+	about := subject{number: e.number}
+	if e.step == monitor.Checked {
+		about.isSubBlock, about.lane = true, e.lane
+	}
+	if others, wanted := n.bySubject[about]; wanted {
+		n.bySubject[about] = append(others, note{node, e.step, e.lane, e.from.Sub(n.start), e.until.Sub(n.start)})
+	}
+}
+
+// find returns the last note of a step that began in the sample's life, at one node or, without a name, at any.
+// There can be several, since a seq is used again after a revocation, and a mark's number after a restart.
+func (n *notes) find(s *Sample, about subject, step monitor.Step, node string) (last note, found bool) {
+	for _, x := range n.bySubject[about] {
+		if x.step == step && (node == "" || x.node == node) && x.until >= s.Sent-clockSlack && x.from <= s.Paid+clockSlack && (!found || x.from > last.from) {
+			last, found = x, true
+		}
+	}
+	return last, found
+}
+
+// follow divides a sample's wait among the steps. One that it skipped, or that has no note, leaves its time to the next.
+func (n *notes) follow(s *Sample) (p path, traced bool) {
+	partial := subject{number: s.Seq}
+	proposed, traced := n.find(s, partial, monitor.Proposed, "")
+	if !traced || s.Mark == 0 {
+		return p, false
+	}
+	checked, _ := n.find(s, subject{true, s.Lane, s.Mark}, monitor.Checked, proposed.node)
+	validator, shown := s.Node, note{}
+	received, relayed := n.find(s, partial, monitor.Received, s.Node)
+	if relayed {
+		validator = netem.Validator(int(received.lane))
+		shown, _ = n.find(s, partial, monitor.Shown, s.Node)
+	}
+	passedOn, _ := n.find(s, partial, monitor.Shown, validator)
+	followed, follows := n.find(s, partial, monitor.Followed, validator)
+	if !follows { // The proposer shows its partial block once it has another's vote for it.
+		followed.from = passedOn.until
+	}
+	ends := path{s.Sent, s.Accepted, checked.from, checked.until, proposed.from, proposed.until, followed.from, passedOn.until, received.from, received.until, shown.until, s.Paid}
+	// Steps overlap: the acceptance may still be on its way, or the proposer still be storing. Each ends no later than those after it.
+	for i, next := len(ends)-1, s.Paid; i >= 0; i-- {
+		if ends[i] != 0 {
+			next = min(ends[i], next)
+			ends[i] = next
+		}
+	}
+	for i, at := 0, s.Scheduled; i < len(ends); i++ {
+		p[i] = max(ends[i]-at, 0)
+		at += p[i]
+	}
+	return p, true
+}

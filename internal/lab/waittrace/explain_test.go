@@ -1,0 +1,90 @@
+package waittrace
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel/chain"
+	"kestrel/internal/node/monitor"
+)
+
+const ms = time.Millisecond
+
+var start = time.Unix(1_800_000_000, 0)
+
+func at(step monitor.Step, lane chain.Validator, number uint64, from, until time.Duration) entry {
+	return entry{step, lane, number, start.Add(from * ms), start.Add(until * ms)}
+}
+
+// explain has v0 propose partial block 7 with a sub-block of v2's. r0 follows v1, and r1 follows v0.
+func explain(t *testing.T, samples ...Sample) *Report {
+	t.Helper()
+	dir := t.TempDir()
+	for node, entries := range map[string][]entry{
+		"v0": {at(monitor.Checked, 2, 5, 1006, 1010), at(monitor.Checked, 2, 5, 9000, 9001), at(monitor.Proposed, 0, 7, 1015, 1021), at(monitor.Shown, 0, 7, 1040, 1040)},
+		"v1": {at(monitor.Checked, 2, 5, 1004, 1005), at(monitor.Followed, 0, 7, 1028, 1037), at(monitor.Shown, 0, 7, 1036, 1036)},
+		"v2": {at(monitor.Proposed, 0, 7, 1001, 1002)}, // revoked
+		"r0": {at(monitor.Received, 1, 7, 1045, 1055), at(monitor.Shown, 0, 7, 1066, 1066)},
+		"r1": {at(monitor.Received, 0, 7, 1045, 1055), at(monitor.Shown, 0, 7, 1066, 1066)},
+	} {
+		var file []byte
+		for _, e := range entries {
+			file = e.append(file)
+		}
+		if err := os.WriteFile(filepath.Join(dir, node+Suffix), append(file, "torn"...), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	report, err := Explain(start, samples, dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return report
+}
+
+var usual = Sample{Scheduled: 1000 * ms, Sent: 1001 * ms, Accepted: 1003 * ms, Lane: 2, Mark: 5, Node: "r0", Seq: 7, Paid: 1078 * ms}
+
+func TestEachStepGetsItsPartOfTheWait(t *testing.T) {
+	for name, c := range map[string]struct {
+		change func(*Sample)
+		want   []float64
+	}{
+		"through every step":       {func(*Sample) {}, []float64{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12}},
+		"in the proposer's lane":   {func(s *Sample) { s.Lane = 0 }, []float64{1, 2, 0, 0, 12, 6, 7, 8, 9, 10, 11, 12}},
+		"at the proposer's reader": {func(s *Sample) { s.Node = "r1" }, []float64{1, 2, 3, 4, 5, 6, 19, 0, 5, 10, 11, 12}},
+		"without a read node":      {func(s *Sample) { s.Node = "v1" }, []float64{1, 2, 3, 4, 5, 6, 7, 8, 0, 0, 0, 42}},
+		"with a late acceptance":   {func(s *Sample) { s.Accepted = 1050 * ms }, []float64{1, 5, 0, 4, 5, 6, 7, 8, 9, 10, 11, 12}},
+	} {
+		sample := usual
+		c.change(&sample)
+		var got []float64
+		for _, step := range explain(t, sample).Steps {
+			got = append(got, step.Mean)
+		}
+		if !slices.Equal(got, c.want) {
+			t.Errorf("%s: got %v, want %v", name, got, c.want)
+		}
+	}
+}
+
+func TestTheSlowestHundredthIsSummedUpApart(t *testing.T) {
+	late, lost := usual, usual
+	late.Scheduled, lost.Seq = 500*ms, 8
+	r := explain(t, append(slices.Repeat([]Sample{usual}, 99), late, lost)...)
+	if r.Traced != 100 || r.Untraced != 1 || r.Steps[0].Mean != 6 || r.Steps[0].Slowest != 501 || r.Steps[1].Slowest != 2 {
+		t.Errorf("got %v", r)
+	}
+}
+
+func BenchmarkNote(b *testing.B) {
+	trace, err := Open(os.DevNull)
+	if err != nil {
+		b.Fatal(err)
+	}
+	for b.Loop() {
+		trace(monitor.Checked, 1, 2, ms)
+	}
+}
