@@ -25,9 +25,6 @@ const (
 	MethodGovernance  = "kestrel_governance"  // no parameters → Governance
 	MethodAct         = "kestrel_act"         // ActParams → Payment
 	MethodEpochs      = "kestrel_epochs"      // EpochsParams → Epochs
-	MethodConsent     = "kestrel_consent"     // ConsentParams → Consent
-	MethodWithdraw    = "kestrel_withdraw"    // WithdrawParams → Withdrawn
-	MethodRestart     = "kestrel_restart"     // RestartParams → Epochs
 	MethodEnd         = "kestrel_end"         // EndParams → Epochs
 	MethodSubscribe   = "kestrel_subscribe"   // SubscribeParams → Subscription; WebSocket only
 	MethodUnsubscribe = "kestrel_unsubscribe" // UnsubscribeParams → true

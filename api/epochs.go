@@ -49,28 +49,23 @@ type Epochs struct {
 	Successor *chain.Genesis  `json:"successor,omitempty"`
 	// Beginning is a certificate of the last of those epochs, if a restart began it. Anyone can copy a restart that is held back, so take none without.
 	Beginning *chain.Certificate `json:"beginning,omitempty"`
-	// HeldBack lead from the genesis to a restart that has not begun, which Proofs then leave out. Only those who restart the chain need them.
+	// HeldBack lead from the genesis to a restart that has not begun, which Proofs then leave out. They serve to verify Lock.
 	HeldBack []*chain.EpochProof `json:"held_back,omitempty"`
 	// Kept leads to the Ancestors of that restart's base. It is left out if the node lacks the hashes, and no upstream supplies it.
 	Kept *chain.Ancestor `json:"kept,omitempty"`
 	// KeptLater says that Kept is left out only because the node has had no answer from its upstream.
 	KeptLater bool `json:"kept_later,omitzero"`
-	// Lock and Succession are what the proof of a restart needs beside its act: the node's latest
-	// locked header with its certificate, if it has one, and the acts that have replaced operators.
+	// Lock is the node's latest locked header with its certificate, if it has one. Succession are the acts that have replaced operators.
 	Lock       *chain.Anchor `json:"lock,omitempty"`
 	Succession []*chain.Act  `json:"succession"`
-	// Ending is an encoded [chain.NewEpoch], if Lock is within a block that changes the validators. A restart there must repeat its edits.
-	Ending chain.Bytes `json:"ending,omitempty"`
 	// Log is a validator's. It may go beyond Lock, and others may have locked all of it.
 	Log *LogEnd `json:"log,omitempty"`
-	// History is there if it was asked for. A restart should not leave its only holder behind.
+	// History is there if it was asked for.
 	History *History `json:"history,omitempty"`
-	// RestartEpoch is the lowest epoch that a new restart may name, as far as this node knows.
-	RestartEpoch chain.Epoch `json:"restart_epoch"`
-	AsOf         AsOf        `json:"as_of"`
+	AsOf    AsOf     `json:"as_of"`
 }
 
-// A LogEnd says how far a validator has voted. A restart that keeps the validator must go on from there, or from a log that is further.
+// A LogEnd says how far a validator has voted.
 type LogEnd struct {
 	// Header is its latest partial block, and Term that of its latest entry, which is later if a proposer has taken over since.
 	Header chain.Header `json:"header"`
@@ -79,59 +74,6 @@ type LogEnd struct {
 	Keys []chain.PublicKey `json:"keys"`
 	// Forgetful says that it may have signed more than it can show, because its disk was lost or is an old copy.
 	Forgetful bool `json:"forgetful,omitzero"`
-	// Sure says that it has proven its disk current, or has rejoined.
-	Sure bool `json:"sure,omitzero"`
-	// Succession and Ending are as in Epochs, but as of Header.
-	Succession []*chain.Act `json:"succession"`
-	Ending     chain.Bytes  `json:"ending,omitempty"`
-}
-
-// ConsentParams asks a validator to consent to a restart. It then stops until the restart's epoch, or a later one, begins.
-type ConsentParams struct {
-	// Proof is an encoded [chain.EpochProof], which needs no consents yet.
-	Proof chain.Bytes `json:"proof"`
-	// DryRun only asks whether it would.
-	DryRun bool `json:"dry_run,omitzero"`
-	// Round is the highest in the answers to a dry run, and is signed with [chain.EpochProof.Request]. For an ordinary restart all must
-	// have answered that before any is asked to sign, and a proof must hold only consents that were given after it.
-	Round chain.Round `json:"round,omitzero"`
-}
-
-// Consent is a validator's consent to a restart.
-type Consent struct {
-	// Validator is its number in the restart's committee. Signature is left out in a dry run.
-	Validator chain.Validator  `json:"validator"`
-	Signature *chain.Signature `json:"signature,omitempty"`
-	// HasBase says that it holds the partial block which the restart names, locked or not, and has reached the term that the restart names.
-	HasBase bool `json:"has_base"`
-	// Round is the one that it has reached.
-	Round chain.Round `json:"round"`
-	// RoundSignature is of [chain.EpochProof.DryRunDigest] in a dry run, and otherwise of [chain.EpochProof.RequestDigest].
-	// Without it any node could name a round, or repeat an old consent.
-	RoundSignature *chain.Signature `json:"round_signature,omitempty"`
-	AsOf           AsOf             `json:"as_of"`
-}
-
-// WithdrawParams tells a validator that a restart will never be completed, so that it need not stop for it, or stay stopped.
-type WithdrawParams struct {
-	// Act is the restart's encoded [chain.Act], with its approvals. Signature is its submitter's, of [chain.WithdrawalDigest].
-	Act       chain.Bytes     `json:"act"`
-	Signature chain.Signature `json:"signature"`
-	// Appointments are encoded acts, as in [chain.Appoint]. They are needed only if the node has not seen the act's operators appointed.
-	Appointments []chain.Bytes `json:"appointments,omitempty"`
-}
-
-// Withdrawn is the answer to a withdrawal.
-type Withdrawn struct {
-	// StoppedFor is the epoch of another restart for which the validator is still stopped, or 0.
-	StoppedFor chain.Epoch `json:"stopped_for"`
-	AsOf       AsOf        `json:"as_of"`
-}
-
-// RestartParams gives a node the proof of a restart, after those of any earlier epochs that it may lack.
-type RestartParams struct {
-	// Proofs is an encoded [chain.PackedProofs]. Anyone may send it, and as JSON a short request could stand for a huge value.
-	Proofs chain.Bytes `json:"proofs"`
 }
 
 // A Restart says that the operators began an epoch without the chain's help, after the partial block After.

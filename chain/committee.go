@@ -423,11 +423,14 @@ func (g *Governance) Ending(current Epoch) *SetValidators {
 	return nil
 }
 
-// ErrForced refuses a new restart that accepts a loss.
+// ErrForced refuses a restart that accepts a loss, in a version that allows none.
 var ErrForced = errors.New("a restart can no longer be forced. To accept a loss, end the chain and begin a successor: see docs/recovery.md")
 
-// Restart is the Change that begins an epoch without the chain's help: when a stolen key stalls it, or it
-// waits for a validator that is gone. It never enters a block, so its act's version and deadline mean nothing.
+// ErrNoRestarts refuses a new restart.
+var ErrNoRestarts = errors.New("the chain can no longer be restarted. Change the validators, or end the chain and begin a successor: see docs/recovery.md")
+
+// Restart is the Change that, before [Rules.NoRestarts], began an epoch without the chain's help. Past ones are verified, and
+// no validator consents to another. It never enters a block, so its act's version and deadline mean nothing.
 type Restart struct {
 	NewEpoch
 	// After is the last partial block that is kept. The edits apply to the committee of its epoch.
@@ -438,19 +441,18 @@ type Restart struct {
 	Certified Ballot
 	// Submitter is the key without which the act cannot be used. It passes through many hands while it is signed, and has no deadline.
 	Submitter PublicKey
-	// AcceptLoss marks a forced restart, which may have undone final payments. Only past ones are verified: no validator consents to another.
+	// AcceptLoss marks a forced restart, which may have undone final payments.
 	// Any other restart must keep a majority of that committee's keys, whose validators consent only if nothing beyond After can have been locked.
 	AcceptLoss bool
 }
-
-// Keeps returns the end of the log that the restart goes on from.
-func (c *Restart) Keeps() Ballot { return Ballot{Term: c.Term, Seq: c.After.Seq, Hash: c.After.Hash} }
 
 // Seats is like [NewEpoch.Seats], but an ordinary restart must keep a majority.
 func (c *Restart) Seats(previous *Committee) ([]Seat, error) {
 	seats, err := c.NewEpoch.Seats(previous)
 	switch kept := previous.KeysKept(seats); {
 	case err != nil:
+	case previous.Protocol.Rules().NoRestarts:
+		return nil, ErrNoRestarts
 	case c.AcceptLoss && c.Protocol.Rules().OneHistory:
 		return nil, ErrForced
 	case kept < previous.Quorum() && !c.AcceptLoss:
@@ -494,7 +496,7 @@ func (c *Restart) Read(d *Decoder) {
 }
 
 func (*Restart) apply(*Governance, Place) error {
-	return errors.New("a restart is given to the nodes directly, and never enters a block")
+	return errors.New("a restart never enters a block")
 }
 
 // ChangesValidators reports whether the payment wraps a SetValidators.

@@ -61,14 +61,6 @@ type EpochProof struct {
 	Submission Signature `json:"submission,omitzero"`
 }
 
-// Request signs a restart, to ask for the consents of validators that have not passed a round.
-func (p *EpochProof) Request(submitter PrivateKey, round Round) {
-	p.Submission = submitter.Sign(p.RequestDigest(round))
-}
-
-// CheckRequest verifies that signature. The proof must be that of a restart.
-func (p *EpochProof) CheckRequest(round Round) error { return p.checkSubmitter(p.RequestDigest(round)) }
-
 // Submit signs a restart with its consents, which makes it the proof of an epoch.
 func (p *EpochProof) Submit(submitter PrivateKey) {
 	p.Submission = submitter.Sign(p.submissionDigest())
@@ -92,21 +84,6 @@ func (p *EpochProof) ConsentDigest() Hash {
 	return TagConsent.Sum(digest[:])
 }
 
-// RequestDigest returns what the submitter signs to ask for consents. A validator signs it too, to say which request it is answering.
-func (p *EpochProof) RequestDigest(round Round) Hash {
-	digest := p.Act.Digest()
-	return TagSubmission.Sum(digest[:], be.AppendUint64(appendVotes(nil, nil), uint64(round)))
-}
-
-// DryRunDigest returns what a validator signs to say that it would consent, and has reached a round.
-func (p *EpochProof) DryRunDigest(round Round) Hash {
-	digest := p.Act.Digest()
-	return TagConsent.Sum(digest[:], be.AppendUint64(nil, uint64(round)))
-}
-
-// WithdrawalDigest returns what a submitter signs to say that it has not sent the proof of a restart, and never will. It takes the act's digest.
-func WithdrawalDigest(act Hash) Hash { return TagSubmission.Sum(act[:]) }
-
 // RestartProof puts the act of a restart together with the header that it names. It has yet to be submitted.
 func RestartProof(act *Act, succession []*Act, base Anchor) *EpochProof {
 	return &EpochProof{Act: act, Succession: succession, ReceiptProof: ReceiptProof{Path: []Hash{}, Anchor: base}}
@@ -117,8 +94,8 @@ func UnlockedBase(h Header) Anchor {
 	return Anchor{Headers: []Header{h}, Certificate: &Certificate{Ballot: h.Ballot(), Votes: []Vote{}}}
 }
 
-// VerifyBase checks that a restart could go on from the anchor: it has one header, of this network, and is either certified or an [UnlockedBase].
-func (n *Network) VerifyBase(a *Anchor) error {
+// verifyBase checks that a restart could go on from the anchor: it has one header, of this network, and is either certified or an [UnlockedBase].
+func (n *Network) verifyBase(a *Anchor) error {
 	switch {
 	case len(a.Headers) != 1 || a.Certificate == nil:
 		return fmt.Errorf("%w: a restart's base is one header with a certificate", ErrProof)
@@ -351,15 +328,6 @@ func (n *Network) restartAfter(base Hash) *Committee {
 	return nil
 }
 
-// Rank returns a lock's place among the ends of logs. A restart's base has that of the log which the restart chose.
-func (n *Network) Rank(lock *Certificate) Ballot {
-	rank := lock.Ballot
-	if restart := n.restartAfter(lock.Hash); restart != nil {
-		rank.Term = max(rank.Term, restart.Proof.Act.Change.(*Restart).Term)
-	}
-	return rank
-}
-
 // Certified returns the ballot of a lock, or that which its restart names as [Restart.Certified] if it has no votes.
 func (n *Network) Certified(lock *Certificate) Ballot {
 	if restart := n.restartAfter(lock.Hash); restart != nil && lock.ByRestart() {
@@ -468,7 +436,7 @@ func (n *Network) Follow(proofs ...*EpochProof) (*Network, error) {
 // A restart claims that nothing was locked beyond its base. A later lock disproves that: its validators have begun a fork.
 // A past forced restart made no such claim. Whoever follows it learns that their lock was left out.
 func (n *Network) FollowFrom(lock Ballot, proofs ...*EpochProof) (*Network, error) {
-	next, err := n.follow(proofs, nil)
+	next, err := n.follow(proofs)
 	if err != nil || next == n {
 		return next, err
 	}
@@ -478,19 +446,7 @@ func (n *Network) FollowFrom(lock Ballot, proofs ...*EpochProof) (*Network, erro
 	return next, nil
 }
 
-// AfterRestart returns the network that a restart would lead to, if it had its consents and were submitted. Nothing may be verified with that.
-func (n *Network) AfterRestart(p *EpochProof) (*Network, error) {
-	if p.decision() == nil || !p.isRestart() {
-		return nil, fmt.Errorf("%w: it is not the proof of a restart", ErrProof)
-	}
-	if epoch := p.decision().Epoch; epoch <= n.Epoch {
-		return nil, fmt.Errorf("%w: the restart would begin epoch %d, but the chain has reached epoch %d", ErrEpochEnded, epoch, n.Epoch)
-	}
-	return n.follow([]*EpochProof{p}, p)
-}
-
-// follow requires consents of every restart but the pending one.
-func (n *Network) follow(proofs []*EpochProof, pending *EpochProof) (*Network, error) {
+func (n *Network) follow(proofs []*EpochProof) (*Network, error) {
 	if slices.ContainsFunc(proofs, func(p *EpochProof) bool { return p.decision() == nil }) {
 		return nil, fmt.Errorf("%w: it is not the proof of an epoch", ErrProof)
 	}
@@ -509,7 +465,7 @@ func (n *Network) follow(proofs []*EpochProof, pending *EpochProof) (*Network, e
 			continue
 		}
 		var err error
-		if next, err = next.with(p); err == nil && p.isRestart() && p != pending {
+		if next, err = next.with(p); err == nil && p.isRestart() {
 			err = next.checkConsents()
 		}
 		if err != nil {
@@ -562,11 +518,11 @@ func (n *Network) with(p *EpochProof) (*Network, error) {
 	return n.endingWith(append(slices.Clip(before.committees), c)), nil
 }
 
-// MissingConsents says why the consents of these validators are not enough for the latest epoch's restart, or returns nil.
+// missingConsents says why the consents of these validators are not enough for the latest epoch's restart, or returns nil.
 //
 // Each validator that keeps its key must consent, or it might be part of a chain that has moved on, or be gone.
 // Those with new keys may still be rebuilding their hosts, so long as the others are a majority, and so can run without them.
-func (n *Network) MissingConsents(consents []Vote) error {
+func (n *Network) missingConsents(consents []Vote) error {
 	previous := n.committees[len(n.committees)-2]
 	missing := slices.DeleteFunc(n.Voters(), func(v Validator) bool {
 		return n.Key(v) != previous.Key(v) || slices.ContainsFunc(consents, func(c Vote) bool { return c.Voter == v })
@@ -575,13 +531,13 @@ func (n *Network) MissingConsents(consents []Vote) error {
 		return fmt.Errorf("the restart keeps validators %d, and needs their consent", missing)
 	}
 	if len(consents) < n.Quorum() {
-		return fmt.Errorf("the restart needs the consent of %d of its %d validators, and has %d. Add validators once the chain runs", n.Quorum(), n.Members(), len(consents))
+		return fmt.Errorf("the restart needs the consent of %d of its %d validators, and has %d", n.Quorum(), n.Members(), len(consents))
 	}
 	return nil
 }
 
 func (n *Network) checkConsents() error {
-	if err := n.MissingConsents(n.Proof.Consents); err != nil {
+	if err := n.missingConsents(n.Proof.Consents); err != nil {
 		return fmt.Errorf("%w: %w", ErrUnauthorized, err)
 	}
 	return cmp.Or(n.Proof.checkSubmitter(n.Proof.submissionDigest()), n.verifyVotes(n.Proof.ConsentDigest(), n.Proof.Consents))
@@ -606,7 +562,7 @@ func (n *Network) CheckApproval(act *Act, decision *NewEpoch, succession []*Act)
 func (n *Network) checkBase(p *EpochProof) (seats []Seat, err error) {
 	switch change := p.Act.Change.(type) {
 	case *Restart:
-		if err = n.VerifyBase(&p.Anchor); err == nil && p.base().Position() != change.After {
+		if err = n.verifyBase(&p.Anchor); err == nil && p.base().Position() != change.After {
 			err = fmt.Errorf("%w: it has another header than the act names", ErrProof)
 		}
 		if err == nil {

@@ -89,6 +89,8 @@ type Rules struct {
 	DatedPayouts bool
 	// SettableRecordLimit says that an act can set the limit on the ledger's records.
 	SettableRecordLimit bool
+	// NoRestarts says that no [Restart] may follow a partial block of this version.
+	NoRestarts bool
 	// KnowsAnchors says that a build with this version can read in a peer's status that it has an anchor. It is no rule of the chain.
 	KnowsAnchors bool
 }
@@ -159,6 +161,7 @@ func version5(r *Rules) {
 	r.KeepsOnlyKeys = true
 	r.DatedPayouts = true
 	r.SettableRecordLimit = true
+	r.NoRestarts = true
 	r.KnowsAnchors = true
 }
 

@@ -15,6 +15,7 @@ Bugs have [a journal of their own](bugs/README.md).
 | [cold-start](cold-start.md) | Disks that cannot prove themselves go on only if all answer and an operator names the epoch. That replaced the permission, the record and `disk trust`. |
 | [anchors](anchors.md) | A small synced record outside every image proves a disk after a power cut. One table says what a validator may then do. |
 | [restart-consent](restart-consent.md) | A restart by the operators' keys counts only once the validators that it keeps have stopped at its base. |
+| [deleting-restarts](deleting-restarts.md) | With anchors a majority simply runs, so restarts went. A consent in an old folder still binds. |
 | [adopting-a-successor](adopting-a-successor.md) | Clients poll for nothing, stop at a signed end, and go on only when the successor is named. An index counts on through both chains. |
 | [checking-growth](checking-growth.md) | An independent check of growing networks under load: no wrong answer, but a slow minority makes the rest refuse. |
 | [chain-time](chain-time.md) | Chain time runs on monotonic clocks, and wall clocks can only make it drift. |

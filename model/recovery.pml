@@ -1,5 +1,5 @@
 /*
- * Which disks may vote: anchors, markers, incarnations, cold starts and the freeze, restarts, and the end of a chain.
+ * Which disks may vote: anchors, markers, incarnations, cold starts and the freeze, and the end of a chain.
  * README.md says what is left out.
  *
  * It takes from epochs.pml that fences work. So in one step, any group of validators meets, elects its longest log, and locks
@@ -8,7 +8,6 @@
  *
  * Set these with -D:
  *   SET0, SET1, SET2   the validators of each epoch, as bit masks, or 0 if there is no such epoch
- *   RESTART            the epoch that begins with a restart, or 0. The others begin with a change in a block.
  *   FAULTY, FAULTS     who may have faults, as a bit mask, and how many in all, or ANY. Only the first three seats have second hosts.
  *   ANCHORS            who has an anchor, as a bit mask. With LOSE, each begins without, and may adopt one.
  *   KINDS              what may happen, as a sum of the kinds below
@@ -25,15 +24,12 @@
  *   FINISH_CHANGE      a cold start at once finishes a change that is in a log already
  *   LASTING_MARKER     a marker never expires
  *   EAGER_MARKER       a process renews its marker before it has rejoined
- *   HASTY_CONSENT      an unproven disk consents to a restart without waiting
- *   FORCED_RESTART     a restart needs no majority
  *   SAME_ID            a successor keeps the chain's id, as the settlement of a fork did
  *   EARLY_EXPORT       a successor is exported from nodes that have not seen the end
  *   END_NOT_SAVED      a process that starts has forgotten the end
  *   ANCHOR_IN_IMAGE    an anchor goes back with its disk
  *   EAGER_ANCHOR       an adopted anchor is in force before its validator has rejoined
  *   HOST_KEEPS_PROOF   a host's marker still matches its disk while the validator has an anchor
- * VERSION_2 adds that version's rule that an empty disk needs a majority of witnesses with data.
  */
 
 #include "table.h"
@@ -303,7 +299,6 @@ inline enter() {
 	printf("validator %d enters epoch %d\n", seat, present);
 	for (i : 0 .. present - 1) {
 		if
-		:: HAS(inEpoch(i), seat) && i < RESTART && RESTART <= present -> distrust(seat)
 #ifndef PROOF_CARRIES
 		:: HAS(inEpoch(i) & ~rejoined & ~anchored, seat) && MEMBERS(i) != MEMBERS(present) -> distrust(seat)
 #endif
@@ -324,24 +319,6 @@ inline takeOrder() {
 #endif
 }
 
-/* All who stay consent to the longest of their logs. That stands for the order, and there is no freeze. */
-inline restart() {
-	printf("validators %d consent to a restart\n", MEMBERS(RESTART));
-	group = MEMBERS(RESTART);
-	KEEP(group & level);
-	level = 0; /* no log says that its epoch is over */
-	beginEpoch(group);
-	for (i : 0 .. SEATS - 1) {
-		if
-		:: HAS(group, i) -> distrust(i)
-		:: else
-		fi
-	}
-	e = present;
-	lock();
-	group = 0
-}
-
 /* successor.From on the group's best folder. If the group has a sound disk of every majority, nothing may be lost but by a fork. */
 inline export() {
 	printf("validators %d are compared, and a successor is exported\n", group);
@@ -357,12 +334,6 @@ inline export() {
 #define SURE_ENOUGH (MINORITY(e) + 1)
 #else
 #define SURE_ENOUGH QUORUM(e)
-#endif
-
-#ifdef VERSION_2
-#define ADMITS_EMPTY (SIZE(group & hasData) >= QUORUM(e) || group == MEMBERS(e))
-#else
-#define ADMITS_EMPTY true
 #endif
 
 #ifdef ALL_BUT_ONE
@@ -389,19 +360,6 @@ inline export() {
 #define TOO_SOON (group & changing && SIZE(group & recent & ~sure) >= QUORUM(e))
 #endif
 
-#ifdef HASTY_CONSENT
-#define CONSENTING (hasData & ~frozen & ~ended)
-#else
-#define CONSENTING ((sure | hasData & ~recent) & ~frozen & ~ended)
-#endif
-
-/* The promise of a restart: the removed and the old disks together are a minority. */
-#ifdef FORCED_RESTART
-#define KEEPS_MAJORITY (forgetful == 0)
-#else
-#define KEEPS_MAJORITY (SIZE(MEMBERS(RESTART) & ~forgetful) >= QUORUM(present))
-#endif
-
 #ifdef EAGER_ANCHOR
 #define ADOPTING sure
 #else
@@ -415,13 +373,12 @@ inline export() {
 #endif
 
 /* Evidence.lacksMemory: the first two testimonies. Evidence.Check: the third. */
-#define REMEMBERS   ((SIZE(group & (rejoined | sure & anchored)) > MINORITY(e) || SIZE(group & sure) >= SURE_ENOUGH) && ADMITS_EMPTY)
+#define REMEMBERS   ((SIZE(group & (rejoined | sure & anchored)) > MINORITY(e) || SIZE(group & sure) >= SURE_ENOUGH))
 #define MAY_RESUME  (ALL_ANSWER && NAMED && !DISKS_LOST && !TOO_SOON)
 /* A group with a superseded incarnation, and one who knows that, gets no further until that disk is distrusted. */
 #define EXPOSED(v)  (HAS(group, v) && supersede(v) & group)
 #define MAY_MEET    ((group & ~(MEMBERS(e) & inEpoch(e) & ~ended)) == 0 && SIZE(group) >= QUORUM(e) && !EXPOSED(0) && !EXPOSED(1) && !EXPOSED(2))
-#define MAY_RESTART (present + 1 == RESTART && (MEMBERS(RESTART) & ~(CONSENTING & inEpoch(present))) == 0 && KEEPS_MAJORITY && TOLERATES(RESTART, 0))
-#define MAY_PROPOSE (MEMBERS(present + 1) && present + 1 != RESTART && HAS(rejoined & level & inEpoch(present) & ~frozen & ~ended, seat))
+#define MAY_PROPOSE (MEMBERS(present + 1) && HAS(rejoined & level & inEpoch(present) & ~frozen & ~ended, seat))
 
 /* The promise: every majority of the present committee keeps a member who remembers. A past one may lose any disks, once the next has begun. */
 #define TOLERATES(epoch, lost) (SIZE((forgetful | lost) & MEMBERS(epoch)) < QUORUM(epoch))
@@ -493,6 +450,5 @@ init {
 	:: atomic { select (seat : 0 .. SIZE(SET0 | SET1 | SET2) - 1); actAlone(); seat = 0 }
 	:: atomic { select (group : 1 .. (SET0 | MEMBERS(present))); actTogether(); group = 0 }
 	:: d_step { frozen -> printf("validators %d see the freeze end\n", frozen); frozen = 0; expire(beforeFreeze) }
-	:: d_step { MAY_RESTART -> restart() }
 	od
 }

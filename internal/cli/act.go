@@ -23,7 +23,6 @@ type actCommand struct {
 	Sign    actSignCommand    `cmd:"" help:"Show an act, and add a key's signature to its file. It needs no network."`
 	Combine actCombineCommand `cmd:"" help:"Gather the signatures from several copies of one act. It needs no network."`
 	Submit  actSubmitCommand  `cmd:"" help:"Send a signed act, and wait until it is final. It is safe to run again."`
-	Cancel  actCancelCommand  `cmd:"" help:"Cancel a restart that has not been sent, and free the validators that have stopped for it. It is safe to run again."`
 }
 
 type actShowCommand struct {
@@ -116,11 +115,10 @@ func (c *actCombineCommand) Run(out io.Writer) error {
 }
 
 type actSubmitCommand struct {
-	File      string        `arg:"" help:"The signed act's file."`
-	Timeout   time.Duration `default:"1m" help:"When to stop trying (default: ${default})."`
-	JSON      bool          `help:"Print JSON, with the proof."`
-	Wait      level         `default:"final" placeholder:"LEVEL" help:"Return once the act is final or sealed (default: ${default})."`
-	Submitter string        `placeholder:"FILE" help:"For a restart: the key that was made with its draft (default: the act's file with .key added)."`
+	File    string        `arg:"" help:"The signed act's file."`
+	Timeout time.Duration `default:"1m" help:"When to stop trying (default: ${default})."`
+	JSON    bool          `help:"Print JSON, with the proof."`
+	Wait    level         `default:"final" placeholder:"LEVEL" help:"Return once the act is final or sealed (default: ${default})."`
 	appointmentFlags
 	clientFlags
 }
@@ -137,6 +135,8 @@ func (s *actSubmitCommand) Run(ctx context.Context, out io.Writer) error {
 		return err
 	}
 	switch file.Act.Change.(type) {
+	case *chain.Restart:
+		return exitError{fmt.Errorf("%w. Only release 0.3.0 can finish or cancel one that is under way", chain.ErrNoRestarts), exitUsage}
 	case *chain.End:
 		return s.submitEnd(ctx, out, file.Act)
 	case *chain.WaiveHandover:
@@ -151,9 +151,6 @@ func (s *actSubmitCommand) Run(ctx context.Context, out io.Writer) error {
 	defer c.Close()
 	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
 	defer cancel()
-	if _, ok := file.Act.Change.(*chain.Restart); ok {
-		return s.submitRestart(ctx, out, c, file.Act)
-	}
 	receipt, err := s.submit(ctx, c, file.Act)
 	refusal, refused := errors.AsType[*api.Error](err)
 	superseded, hasRival := errors.AsType[*client.ActSupersededError](err)

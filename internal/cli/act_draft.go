@@ -27,7 +27,6 @@ type actDraftCommand struct {
 	Seize      draftSeizeCommand      `cmd:"" help:"Take money from a frozen account. Two compliance keys sign it."`
 	Operators  draftOperatorsCommand  `cmd:"" help:"Replace the operators' keys."`
 	Validators draftValidatorsCommand `cmd:"" help:"Add, remove, re-key or move validators, or switch the protocol's version, on the running chain."`
-	Restart    draftRestartCommand    `cmd:"" help:"Restart a chain that cannot help itself, from a certified partial block."`
 	Waiver     draftWaiverCommand     `cmd:"" help:"Let sealing go on after a change of validators, although a third of the former ones are gone."`
 	End        draftEndCommand        `cmd:"" help:"End the chain for good, after a fork or the loss of a majority."`
 }

@@ -112,3 +112,18 @@ func (s *actSubmitCommand) tellEach(ctx context.Context, out io.Writer, took str
 	}
 	return exitError{fmt.Errorf("%d of %d nodes have not taken the act. Submit it to them again, unless they are gone for good", len(failures), len(s.Node)), exitUndecided}
 }
+
+type appointmentFlags struct {
+	Appointments []string `placeholder:"FILE" help:"For an end: the signed acts that have replaced the operators, in order, if the nodes that are left never saw them."`
+}
+
+func (f *appointmentFlags) load() (acts []*chain.Act, err error) {
+	for _, path := range f.Appointments {
+		file, err := actfile.Load(path)
+		if err != nil {
+			return nil, err
+		}
+		acts = append(acts, file.Act)
+	}
+	return acts, nil
+}

@@ -13,12 +13,11 @@ import (
 )
 
 type resumeCommand struct {
-	Data            string        `required:"" placeholder:"DIR" help:"The data folder of any one running validator."`
-	Epoch           *chain.Epoch  `placeholder:"N" help:"The epoch that the last change of validators began, or 0 if there was none."`
-	First           bool          `help:"This network has never run. It is refused once the day by which the genesis had to be begun has come."`
-	AtLeast         *uint64       `placeholder:"SEQ" help:"The highest locked.seq that a read node or your monitoring has seen. With --epoch, the order is refused without it, or if no validator holds that partial block."`
-	NewKeysNeverRan bool          `help:"After a restart of the chain, go on without the validators that it gave new keys, since those have never run."`
-	Timeout         time.Duration `default:"30s" help:"How long to wait for the validators, and for the chain to run."`
+	Data    string        `required:"" placeholder:"DIR" help:"The data folder of any one running validator."`
+	Epoch   *chain.Epoch  `placeholder:"N" help:"The epoch that the last change of validators began, or 0 if there was none."`
+	First   bool          `help:"This network has never run. It is refused once the day by which the genesis had to be begun has come."`
+	AtLeast *uint64       `placeholder:"SEQ" help:"The highest locked.seq that a read node or your monitoring has seen. With --epoch, the order is refused without it, or if no validator holds that partial block."`
+	Timeout time.Duration `default:"30s" help:"How long to wait for the validators, and for the chain to run."`
 }
 
 func (*resumeCommand) Help() string {
@@ -40,7 +39,7 @@ func (c *resumeCommand) Validate() error {
 func (c *resumeCommand) Run(ctx context.Context, out io.Writer) error {
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
-	order := recovery.Order{First: c.First, NewKeysNeverRan: c.NewKeysNeverRan, Settled: recovery.ReaderTime}
+	order := recovery.Order{First: c.First, Settled: recovery.ReaderTime}
 	if c.Epoch != nil {
 		order.Epoch, order.Unchecked = *c.Epoch, c.AtLeast == nil
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"sync"
+	"time"
 
 	"kestrel/api"
 	"kestrel/chain"
@@ -20,7 +21,7 @@ import (
 
 // call asks one node, whatever side of a fork it is on, and whether or not its chain has ended.
 func (f *clientFlags) call(ctx context.Context, url, method string, params, result any) error {
-	ctx, cancel := context.WithTimeout(ctx, draftPatience)
+	ctx, cancel := context.WithTimeout(ctx, surveyPatience)
 	defer cancel()
 	config, err := f.config(ctx)
 	if err != nil {
@@ -123,3 +124,6 @@ func surveyBucket(ctx context.Context, from bucket.Bucket, g *genesis.Genesis, b
 }
 
 var errHasSuccessor = errors.New("the chain has a successor already, and a second would hold the same money. To replace that one, end it in turn")
+
+// surveyPatience is how long a command waits for each node. A wallet leaves a slow node sooner, but here no other node can answer in its place.
+const surveyPatience = 5 * time.Second

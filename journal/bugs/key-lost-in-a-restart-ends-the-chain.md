@@ -16,4 +16,4 @@ The status no longer advises a second restart there. It says that the chain must
 
 **Cost.** None.
 
-**Test.** `TestKnownIssueARestartIsStrandedIfAKeptKeyIsLostBeforeItsFirstBlock`.
+**Test.** None: [restarts were deleted](../deleting-restarts.md).

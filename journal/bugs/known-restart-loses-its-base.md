@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TestKnownIssueARestartIsStrandedIfTheOnlyDiskWithItsBaseIsLost` is expected to fail.
+**Test.** None: [restarts were deleted](../deleting-restarts.md).

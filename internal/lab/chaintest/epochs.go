@@ -3,10 +3,12 @@ package chaintest
 import (
 	"cmp"
 	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"slices"
 
 	"kestrel/chain"
+	"kestrel/internal/state/store"
 )
 
 // NewValidatorKey returns a key that no validator has had. The network can then sign with it.
@@ -115,7 +117,7 @@ func (n *Node) OrdinaryRestartAfter(head *chain.Header, epoch chain.Epoch) *chai
 
 // consent signs for every seat of a restart's committee, whatever its validator has locked.
 func (n *Network) consent(proof *chain.EpochProof) *chain.EpochProof {
-	seats, _ := proof.Act.Change.(*chain.Restart).Seats(cmp.Or(n.laterCommittees[proof.Certificate.Hash], n.Network.Committee))
+	seats, _ := proof.Act.Change.(*chain.Restart).NewEpoch.Seats(cmp.Or(n.laterCommittees[proof.Certificate.Hash], n.Network.Committee))
 	proof.Consents = nil
 	for v, seat := range seats {
 		if seat.Key != (chain.PublicKey{}) {
@@ -132,4 +134,15 @@ func (n *Network) Reapprove(proof *chain.EpochProof, succession []*chain.Act, ke
 	restart.Succession = chain.SuccessionHash(succession)
 	proof.Act, proof.Succession = n.Act(0, &restart, keys...), succession
 	n.consent(proof)
+}
+
+// ConsentRow returns the row in which release 0.3.0 saved a validator's consent to a restart, or its withdrawal after that.
+func ConsentRow(proof *chain.EpochProof, withdrawn bool) []store.Change {
+	restart, digest := proof.Act.Change.(*chain.Restart), proof.Act.Digest()
+	keeps := chain.Ballot{Term: restart.Term, Seq: restart.After.Seq, Hash: restart.After.Hash}
+	row := binary.BigEndian.AppendUint32(chain.AppendCount(nil, 1), uint32(restart.Epoch))
+	row = binary.BigEndian.AppendUint32(chain.AppendBool(append(row, digest[:]...), withdrawn), uint32(proof.Headers[0].Term.Epoch()))
+	certified := cmp.Or(restart.Certified, keeps)
+	row = chain.AppendBool(certified.Append(keeps.Append(row)), restart.AcceptLoss)
+	return []store.Change{{Key: store.Key{Table: store.Consent}, Value: row}}
 }

@@ -37,8 +37,6 @@ type host struct {
 	debug, metrics   string
 	move             *strings.Replacer
 	service          *exec.Cmd
-	// markerLifetime, if set, shortens the waits of a validator. Only the lab's program can do that.
-	markerLifetime time.Duration
 }
 
 // newHosts prepares hosts that share one clone of the repository, as far as the runbook leaves that to root.
@@ -160,10 +158,6 @@ func (h *host) start(role string) {
 		h.t.Fatal(err)
 	}
 	words := strings.Fields(h.move.Replace(setting("ExecStart")))
-	if h.markerLifetime != 0 {
-		words = append(words, "--marker-lifetime", h.markerLifetime.String())
-		words[0] = program
-	}
 	log := must(os.OpenFile(h.dir+"/log", os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600))
 	defer log.Close()
 	h.service = exec.Command(words[0], words[1:]...)

@@ -3,7 +3,6 @@ package endtoend
 import (
 	"strings"
 	"testing"
-	"time"
 )
 
 // expectValidators waits until a host's node has verified a committee that is described with these words.
@@ -43,38 +42,14 @@ func changeValidators(t *testing.T, book *runbook, validators []*host, joiner, r
 	book.follow("Wait for the network", reader)
 }
 
-// restartAfterTheft removes a validator from a chain that stands still, and adds it again with a new key.
-func restartAfterTheft(t *testing.T, book *runbook, validators []*host, reader *host) {
-	book.follow("Make new keys for the stolen ones", validators[3])
-	cutPower(validators[:3]...)
-	startWithoutData(book, validators[:3]...) // The chain then waits for that seat.
-	for _, h := range validators {
-		h.markerLifetime = 5 * time.Second
-	}
-	for _, h := range validators[:3] {
-		h.start("validator")
-	}
-	time.Sleep(validators[0].markerLifetime + 2*time.Second)
-	book.steps["Draft a restart"] = "EPOCH=4 GIVE_UP_HISTORY=1\n" + book.steps["Draft a restart"]
-	book.follow("Draft a restart", reader)
-	if shown := book.follow("Sign an act", validators[:3]...)[0]; !strings.Contains(shown, "RESTART THE CHAIN after partial block") {
-		t.Errorf("the signer was shown %q", shown)
-	}
-	book.follow("Submit a restart", reader)
+// rebuildAfterTheft removes a validator, and at once adds it again with a new key.
+func rebuildAfterTheft(book *runbook, validators []*host, reader *host) {
+	book.follow("Remove the stolen key", reader)
+	approve(book, validators[:3]...)
 	validators[3].run(`sed -i 's/^peer-listen.*/peer-listen = "v3.example.com:7500"/' /etc/kestrel/validator.toml`) // it had moved
-	book.follow("Start the rebuilt validators", validators[3])
-	time.Sleep(validators[3].markerLifetime + 2*time.Second) // No change is taken for so long after a cold start.
-	book.follow("Add the removed validator again", reader)
+	book.follow("Rebuild its host", validators[3])
 	approve(book, validators[:3]...)
 	book.follow("Wait for the network", reader)
-	if status := reader.run(book.steps[variables] + `until kestrel status --node "$SELF"; do sleep 0.2; done`); !strings.Contains(status, "the operators restarted the chain in epoch 12") {
-		t.Errorf("the read node's status is %q", status)
-	}
-	if log := validators[0].log(); !strings.Contains(log, "the operators have restarted the chain") {
-		t.Error("a validator did not log the restart")
-	}
+	expectValidators(book, reader, "$(cat next-v3.example.com.pub)")
 	reader.run(book.steps[variables] + `until kestrel verify --genesis /etc/kestrel/genesis --node https://v0.example.com:7400; do [ $? = 1 ]; sleep 0.2; done`) // 1 is for a node that is stale just then
-	for _, h := range validators {
-		h.markerLifetime = 0
-	}
 }

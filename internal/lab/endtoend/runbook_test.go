@@ -106,7 +106,7 @@ func TestRunbook(t *testing.T) {
 		}
 	}
 	paid := stopPaying()
-	restartAfterTheft(t, book, validators, reader)
+	rebuildAfterTheft(book, validators, reader)
 	resumeAfterPowerCut(t, book, validators, reader)
 
 	balance := reader.run(fmt.Sprintf("%skestrel balance %v --prove --node $SELF,$VALIDATORS", book.steps[variables], shop))

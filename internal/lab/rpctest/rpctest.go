@@ -8,7 +8,6 @@ import (
 	"context"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"kestrel/api"
@@ -30,9 +29,7 @@ const (
 // the test to write, until Run.
 type Cluster struct {
 	*chaintest.Network
-	// WithoutVotes makes the nodes that are served from now on take no part in a restart, as read nodes do.
-	WithoutVotes bool
-	Nodes        []*Node
+	Nodes []*Node
 	// Proposer is the replica that Run writes to. Touch it only in BetweenSteps.
 	Proposer *chaintest.Node
 	// Ahead is how far Run keeps chain time ahead of the wall clock. Set it before Run.
@@ -58,14 +55,10 @@ type Cluster struct {
 
 // A Node serves one replica. Node i gives lane i as its nearest.
 type Node struct {
-	// Sure is as in api.LogEnd.
-	Sure atomic.Bool
 	*chaintest.Node
 	URL string
 	// Stop ends its server, and returns once it has ended.
 	Stop func()
-	// Consent, if set, answers for the validator when it is asked to consent to a restart.
-	Consent func(replica.ConsentRequest) (api.Consent, error)
 
 	cluster *Cluster
 
@@ -118,20 +111,11 @@ func (c *Cluster) Serve(prepared *chaintest.Node, limits rpc.Limits) *Node {
 		health: rpc.Health{CaughtUp: true, Lane: chain.Validator(len(c.Nodes) % Lanes)},
 	}
 	config := rpc.Config{Role: api.RoleReader, Genesis: c.Genesis, Replica: n.Reader, Node: n, Limits: limits, Access: c.Access, SubBlocks: c.SubBlocks, Kept: c.Kept, Shed: c.Shed, Checked: c.Checked, Now: time.Now}
-	config.Consent = func(_ context.Context, restart replica.ConsentRequest) (api.Consent, error) {
-		if n.Consent != nil {
-			return n.Consent(restart)
-		}
-		return prepared.Consent(restart, []chain.PrivateKey{c.KeyOf(cmp.Or(n.Network().Key(n.health.Lane), c.Genesis.Network.Key(n.health.Lane))), c.ValidatorKeys[n.health.Lane]}, replica.Standing{Sure: true, Round: chain.Round(n.health.Lane)})
-	}
 	config.Voter = func() api.LogEnd {
-		return api.LogEnd{Keys: []chain.PublicKey{n.Network().Key(n.Health().Lane)}, Sure: n.Sure.Load()}
+		return api.LogEnd{Keys: []chain.PublicKey{n.Network().Key(n.Health().Lane)}}
 	}
 	config.Reports = func() []api.Report {
 		return n.Seals().SignReports([]chain.PrivateKey{c.KeyOf(cmp.Or(n.Network().Key(n.Health().Lane), c.Genesis.Network.Key(n.Health().Lane)))})
-	}
-	if c.WithoutVotes {
-		config.Consent, config.Voter, config.Reports = nil, nil, nil
 	}
 	c.running.Go(func() {
 		defer close(stopped)

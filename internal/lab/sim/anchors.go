@@ -24,7 +24,7 @@ const (
 // anchoredStorms are those to which stormyAnchors and stormySomeAnchors add anchors.
 var anchoredStorms = []Weather{
 	stormy, stormy, stormy, stormyBackups, stormyChanges, stormyChanges, stormyCheckedChanges, stormyHastyChanges, stormyEpochEnds, stormyGrowth, stormyFirstStart,
-	stormyMoves, stormyMovedMajority, stormyOldEpochs, stormyFounders, stormyRestarts, stormyEnds, stormySeals, stormySeals, stormyTwinsLosses, stormyOldRecords,
+	stormyMoves, stormyMovedMajority, stormyOldEpochs, stormyFounders, stormyStalls, stormyEnds, stormySeals, stormySeals, stormyTwinsLosses, stormyOldRecords,
 }
 
 func (p plan) withAnchors(d dice) plan {
@@ -149,7 +149,7 @@ func (p *process) syncAnchor(ticket chainlog.Ticket, then func()) {
 // owesNoOrder reports whether the chain must go on by itself: it has begun, every validator has always had its anchor, and none has lost a disk.
 func (w *world) owesNoOrder() bool {
 	lacks := func(v *validator) bool { return v.anchor == nil }
-	return w.record.tip().Seq > 0 && !slices.ContainsFunc(w.validators, lacks) && w.anchorShare == 1 && w.reached[Amnesia] == 0 && w.restarts.asked == 0 && !w.changesValidators()
+	return w.record.tip().Seq > 0 && !slices.ContainsFunc(w.validators, lacks) && w.anchorShare == 1 && w.reached[Amnesia] == 0 && !w.changesValidators()
 }
 
 // lacksNote reports whether the validator may have pledged more than it has noted. It then seals only once a supermajority has pledged without it.

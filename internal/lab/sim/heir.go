@@ -39,7 +39,7 @@ func (w *world) survey() (nodes []surveyed) {
 			continue
 		}
 		answer := api.Epochs{Proofs: n.replica.Network().ProofsAfter(0), Lock: n.replica.LatestLock()}
-		if head, _ := n.replica.Epochs.LogEnd(); i < w.size && head.Header.Seq > 0 {
+		if head := n.replica.Epochs.LogEnd(); i < w.size && head.Header.Seq > 0 {
 			answer.Log = &api.LogEnd{Header: head.Header, Term: max(chainlog.LastTerm(n.store), head.Header.Term)}
 		}
 		standing, err := successor.StandingOf(w.genesis.Network, &answer)

@@ -111,7 +111,7 @@ func (p *process) speakIn(t chain.Term) {
 	if p.disk.onSecondChain(t) || p.w.split.doubles(p.validator) {
 		return
 	}
-	if p.locked.outside && t.Epoch() >= max(p.w.record.restartedIn, 1) {
+	if p.locked.outside && t.Epoch() > 0 {
 		p.w.fail("%s takes part in term %v, though it has locked %v, which is not in the chain", p.name, term(t), p.locked)
 	}
 	if barred, ok := p.barred[t.Epoch()]; ok && t.Round() <= barred || t.Round() == 0 {

@@ -18,16 +18,11 @@ func (r *record) checkNumbering(p *partial) {
 }
 
 // checkEpoch finds the committee of a new partial block. An epoch ends with the block that changes the
-// validators, or where the operators restart the chain, and the next begins only when that is locked.
+// validators, and the next begins only when that is locked.
 func (r *record) checkEpoch(p *partial) {
 	parent := p.parent
 	if p.committee = parent.successors(); !parent.Closes {
 		p.next = parent.next
-	}
-	for _, restart := range r.w.restarts.drafted {
-		if restart.proven() && restart.next.epoch == p.Term.Epoch() && restart.base == parent {
-			p.committee, p.next = restart.next, nil
-		}
 	}
 	switch {
 	case p.Term.Epoch() != p.committee.epoch:

@@ -41,7 +41,7 @@ func drawSealsPlan(d dice, weather Weather) (p plan) {
 	case fortyTwins:
 		return withTwins(d, 40, pick(d, 13, 13, 2+d.IntN(12)))
 	}
-	p = drawPlan(d, pick(d, stormy, stormyBackups, fairChanges, stormyChanges, stormyChanges, stormyRestarts, stormyRestartsInChanges, stormyEnds))
+	p = drawPlan(d, pick(d, stormy, stormyBackups, fairChanges, stormyChanges, stormyChanges, stormyStalls, stormyChanges, stormyEnds))
 	p.seals = p.size-p.spares > 1 && !p.grows // The notary hears nothing of a lone validator, and knows of no second chain.
 	return p
 }

@@ -52,8 +52,6 @@ type change struct {
 	arriving, rekeyed map[*validator]chain.PrivateKey
 	// checked says that the act does not allow a halt.
 	checked bool
-	// restart is set if the act needs no block.
-	restart []*chain.EpochProof
 }
 
 // operators change the validators, one act at a time.
@@ -71,9 +69,6 @@ var operatorKey = chain.NewKey(sha256.Sum256([]byte("operator")))
 
 // committee returns the one whose turn it is, after all that is locked.
 func (w *world) committee() *committee {
-	if c := w.operators.underWay; c != nil && c.restart != nil {
-		return c.next
-	}
 	return w.record.tip().successors()
 }
 
@@ -91,9 +86,6 @@ func (v *validator) holds(key chain.PublicKey) bool {
 	return slices.ContainsFunc(v.keys, func(held chain.PrivateKey) bool { return held.Public() == key })
 }
 
-// changing reports whether an act is under way that needs a block.
-func (o *operators) changing() bool { return o.underWay != nil && o.underWay.restart == nil }
-
 // drafted returns the committee that an epoch has, or will have.
 func (o *operators) drafted(epoch chain.Epoch) *committee {
 	return o.committees[slices.IndexFunc(o.committees, func(c *committee) bool { return c.epoch == epoch })]
@@ -106,10 +98,6 @@ func (o *operators) start() {
 	}
 	w.after(pick(w.dice, 500*ms, warmUp), func() { w.every(100*ms, w.changeGap, o.draft) })
 	w.every(resubmitAfter, resubmitAfter, o.pursue)
-	w.every(resubmitAfter, resubmitAfter, w.restarts.pursue)
-	if w.probesRestarts {
-		w.every(20*ms, 200*ms, w.probeRestart)
-	}
 	if !w.realCalls {
 		w.every(300*ms, 1500*ms, w.network.exchangeNews)
 	}
@@ -130,7 +118,7 @@ func (o *operators) draft() {
 		return
 	}
 	c, edits := o.newChange(), 1
-	if w.weather == stormy && !w.smallChanges {
+	if w.weather == stormy {
 		edits = pick(w.dice, 1, 1, 2, w.size)
 	}
 	set := c.newDecision()
@@ -141,7 +129,7 @@ func (o *operators) draft() {
 }
 
 func (o *operators) mayDraft() bool {
-	return o.underWay == nil && o.w.now < o.w.healAt && o.w.changeGap != forever && !o.w.restarts.unsettled()
+	return o.underWay == nil && o.w.now < o.w.healAt && o.w.changeGap != forever
 }
 
 // mustGrow reports whether the network still has machines that never had a seat, in a run that is about growth.
@@ -272,12 +260,6 @@ func (o *operators) pursue() {
 		}
 	}
 	switch {
-	case c.restart != nil && w.record.tip().committee != c.next:
-		pick(w.dice, w.validators...).learn(c.restart)
-		pick(w.dice, w.members()...).learn(c.restart)
-		if len(c.arriving) > 0 && (w.now >= w.healAt || w.chance(0.3)) {
-			o.seatJoiners(c)
-		}
 	case w.committee() != c.next:
 		expiry := chain.ExpiryAt(w.chainClock.now().Add(chain.DefaultLifetime))
 		w.wallets.submit(*c.act.Payment(pick(w.dice, w.members()...).index, expiry))

@@ -39,18 +39,3 @@ func TestOperatorsOrderTheFirstStartAgainIfNobodyRemembersItsFirstProposal(t *te
 		t.Errorf("all ask for a first start after a proposal: %t; the run gives: %v", asked, result.Violation)
 	}
 }
-
-// A sole validator's key has been replaced, and its operator is late with the new one.
-func TestOperatorsCanDraftARestartWhileNoMachineHasASeat(t *testing.T) {
-	t.Parallel()
-	w := staged(1)
-	w.validators[0].keys[0] = w.operators.newKey()
-	result := w.play(1, func() {
-		for range 20 { // about half are ordinary ones, which choose whom to remove
-			w.signRestart(nil, 0)
-		}
-	})
-	if result.Violation != nil {
-		t.Error(result.Violation)
-	}
-}

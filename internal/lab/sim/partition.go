@@ -65,3 +65,25 @@ func (w *world) eachLink(matches func(from, to *validator) bool, change func(*li
 		}
 	}
 }
+
+// stall stops the chain for a while.
+func (w *world) stall(first *validator, lasts time.Duration) {
+	if lasts = max(lasts, 500*ms); w.now+lasts < w.healAt {
+		for _, v := range w.group(first, w.majority()) {
+			w.cutOff(v, lasts)
+		}
+	}
+}
+
+// starve lets only heartbeats reach these validators. They follow the rounds and are witnesses, but get no partial blocks.
+func (w *world) starve(victims []*validator, lasts time.Duration) {
+	w.say("FAULT: only heartbeats reach %v for %v", victims, lasts)
+	w.eachLink(func(_, to *validator) bool { return slices.Contains(victims, to) }, func(l *link) { l.starvedUntil = w.now + lasts })
+}
+
+// starveMajority is the worst case for the end of an epoch, if the next committee can do without these validators.
+func (w *world) starveMajority(first *validator, lasts time.Duration) {
+	old := w.record.tip().committee
+	victims := slices.DeleteFunc(w.group(first, w.size), func(v *validator) bool { return !old.has(v.index) || v.index == w.record.tip().Next })
+	w.starve(victims[:min(old.majority(), len(victims))], lasts)
+}

@@ -118,50 +118,6 @@ var growthPlants = []plant{
 	}},
 }
 
-// restartPlants are bugs in restarts by the operators.
-var restartPlants = []plant{
-	{"a consent that does not stop its validator", "would undo", []edit{
-		{"internal/state/replica/epochs.go", "ep.Consented(); epoch != 0 {", "ep.Consented(); epoch != 0 && false {"},
-	}},
-}
-
-// cutShortPlants show only if a restart comes while a change is under way.
-var cutShortPlants = []plant{
-	{"a change that still ends an epoch after a restart has cut it short", "after the last fault", []edit{
-		{"chain/committee.go", "g.validators.Epoch > current", "g.validators.Epoch != current"},
-	}},
-}
-
-// ordinaryRestartPlants need rarer runs.
-var ordinaryRestartPlants = []plant{
-	{"an ordinary restart that keeps no majority", "would undo", []edit{
-		{"chain/committee.go", "kept < previous.Quorum() &&", "kept < 0 &&"},
-	}},
-	{"an ordinary restart on the word of a disk that may be old", "would undo", []edit{
-		{"internal/protocol/consensus/epoch.go", "c.seat.held && c.election.Sure()", "c.seat.held"},
-	}},
-	{"an ordinary restart that drops what its validators voted for", "would undo", []edit{
-		{"internal/state/replica/restart.go", "case base == head, ", "case base == head, !restart.AcceptLoss, "},
-	}},
-	{"an ordinary restart after the end of an epoch", "would undo", []edit{
-		{"internal/state/replica/restart.go", "case base.Term.Epoch() < r.Network().Epoch || held != nil && held.EndsEpoch():", "case held != nil && false:"},
-		{"chain/epoch.go", "if !slices.Contains(next.committees, n.Committee) {", "if false {"},
-	}},
-	{"consents to two ordinary restarts", "two ordinary restarts", []edit{
-		{"internal/state/replica/restart.go", "case stopped && r.Epochs.stoppedFor()", "case false && r.Epochs.stoppedFor()"},
-	}},
-	{"a witness that has stopped", "would undo", []edit{
-		{"internal/protocol/consensus/status.go", "\n\tif !c.election.Stopped {", "\n\tif true {"},
-		{"internal/protocol/election/peers.go", " && !p.Stopped", ""},
-	}},
-	{"a consent from a later round", "would undo", []edit{
-		{"internal/state/replica/restart.go", "own.Round > request.Round:", "false:"},
-	}},
-	{"a consent that is repeated from an old disk", "would undo", []edit{
-		{"internal/state/replica/restart.go", "own.Sure = r.Epochs.sureOfConsent.Load()", "own.Sure = true"},
-	}},
-}
-
 // astray matches the ways in which a second chain shows.
 const astray = "second chain"
 
@@ -358,12 +314,9 @@ func TestPlantedBugsInTheChangeOfEpochAreFound(t *testing.T) {
 	findPlants(t, stormyHastyChanges, 1000, readinessPlants)
 }
 
-func TestPlantedBugsInGrowthAndRestartsAreFound(t *testing.T) {
+func TestPlantedBugsInGrowthAreFound(t *testing.T) {
 	t.Parallel()
 	findPlants(t, stormyGrowth, 500, growthPlants)
-	findPlants(t, stormyRestarts, 200, restartPlants)
-	findPlants(t, stormyRestarts, 3000, ordinaryRestartPlants)
-	findPlants(t, stormyRestartsInChanges, 100, cutShortPlants)
 }
 
 func TestPlantedBugsInCallsAndColdStartsAreFound(t *testing.T) {
@@ -399,7 +352,7 @@ const root = "../../.."
 
 // This takes no time, and runs with -short too. So whoever moves planted code hears of it before any hunt begins.
 func TestEveryPlantStillApplies(t *testing.T) {
-	for _, plant := range slices.Concat(append(slices.AppendSeq(slices.Collect(maps.Values(loadPlants)), maps.Values(callPlants)), plants, anchorPlants, sealPlants, unitPlants, turncoatPlants, forkPlants, reseatPlants, epochPlants, epochEndPlants, readinessPlants, growthPlants, restartPlants, cutShortPlants, ordinaryRestartPlants, moneyPlants, freezePlants, retailPlants, refundPlants, keyPlants, forgerPlants)...) {
+	for _, plant := range slices.Concat(append(slices.AppendSeq(slices.Collect(maps.Values(loadPlants)), maps.Values(callPlants)), plants, anchorPlants, sealPlants, unitPlants, turncoatPlants, forkPlants, epochPlants, epochEndPlants, readinessPlants, growthPlants, moneyPlants, freezePlants, retailPlants, refundPlants, keyPlants, forgerPlants)...) {
 		if _, err := applyEdits(plant.edits); err != nil {
 			t.Errorf("%s: %v", plant.name, err)
 		}

@@ -24,9 +24,7 @@ type record struct {
 	settlements map[chain.ID][]settlement
 	// outage says that no validator has been left to vouch for the others since the last lock.
 	outage bool
-	// restartedIn is the epoch of the latest restart by the operators, or 0.
-	restartedIn chain.Epoch
-	rows        sharedRows
+	rows   sharedRows
 }
 
 type settlement struct {
@@ -170,9 +168,6 @@ func (r *record) learn(row []byte, on *disk) *partial {
 	if p.forged = parent.forged || slices.ContainsFunc(whole.SubBlocks, r.w.holdsForgery); p.forged {
 		r.w.reached[Forgery]++
 	}
-	if w := r.w; w.restartsInChanges && p.next != nil && parent.next == nil && !p.Closes && w.chance(0.7) {
-		w.after(w.latency+5*ms, func() { w.strike((*world).cutChangeShort, w.validators[p.Proposer()]) })
-	}
 	if w := r.w; p.successors() != p.committee {
 		if w.reach(EndOfEpoch, w.validators[p.Proposer()]); w.weather == stormy && w.chance(0.15) {
 			w.hideEpoch(p)
@@ -215,7 +210,6 @@ func (r *record) vote(voter *process, ballot chain.Ballot) {
 
 func (r *record) lock(p *partial, in chain.Term) {
 	w := r.w
-	w.restarts.checkLock(p)
 	if !p.extends(r.tip()) {
 		r.lockRival(p)
 		return
@@ -244,7 +238,7 @@ func (r *record) lock(p *partial, in chain.Term) {
 
 // checkKept finds a lost lock as soon as a later proposer signs anything without it, whether or not anyone follows.
 func (r *record) checkKept(locked, proposal *partial) {
-	if proposal.Term > locked.lockedIn && proposal.Term.Epoch() >= r.restartedIn && locked.Seq <= r.undisputed().Seq && !proposal.extends(locked) {
+	if proposal.Term > locked.lockedIn && locked.Seq <= r.undisputed().Seq && !proposal.extends(locked) {
 		r.w.fail("%v leaves out %v, which was locked in term %v", proposal, locked, term(locked.lockedIn))
 	}
 }

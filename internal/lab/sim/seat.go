@@ -145,7 +145,7 @@ func (n *network) exchangeNews() {
 				called.learn(ours.ProofsAfter(theirs.Epoch))
 				continue
 			}
-			urgent := p.replica.Epochs.Consented() != 0 || p.view.Stranded && p.locked.Seq < ours.Base.Seq
+			urgent := p.view.Stranded && p.locked.Seq < ours.Base.Seq
 			if !called.hasHeld(ours.Key(called.index)) || !urgent && (!p.view.Seated || called.process != nil && links(p, called.process, leaseGrace)) {
 				continue
 			}

@@ -57,12 +57,6 @@ const (
 	SecondChain   Moment = "second chain"
 	Ordered       Moment = "order for a cold start"
 
-	Restart         Moment = "restart by the operators"
-	LateRestart     Moment = "restart submitted after the chain had moved on"
-	SecondRestart   Moment = "restart that follows another"
-	OrdinaryRestart Moment = "ordinary restart with all its consents"
-	RestartInChange Moment = "restart that cuts a change short"
-
 	Misled        Moment = "final payment on a second chain"
 	BarredStart   Moment = "mistaken first start, though a founder has noted its progress"
 	MovedBack     Moment = "return from another host that had rejoined"

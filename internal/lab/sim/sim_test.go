@@ -21,7 +21,7 @@ func TestPromisesHold(t *testing.T) {
 	}
 	for _, moment := range []Moment{
 		Adoption, Revocation, CatchUp, Brief, Restore, Amnesia, ProvenDisk, WrongClocks, ColdRestart, Drop, Duplicate, Transfer, VoidTransfer, Rollback, Reset, NewEpoch,
-		FoundersWiped, SecondChain, LateRestart, UnsyncedCampaign,
+		FoundersWiped, SecondChain, UnsyncedCampaign,
 	} {
 		if runs := summary.Reached[moment]; runs < 10 {
 			t.Errorf("only %d runs reached %q", runs, moment)
@@ -68,36 +68,6 @@ func TestPromisesHoldWhenChangesComeInHaste(t *testing.T) {
 	}
 	for _, failure := range Sweep(t.Context(), stormyHastyChanges, 1, seeds, 10).Failures {
 		t.Errorf("%v\nreplay it: go run ./cmd/kestrel sim --verbose --weather %s --first %d", failure.Violation, stormyHastyChanges, failure.Seed)
-	}
-}
-
-func TestNoOrdinaryRestartUndoesALock(t *testing.T) {
-	seeds, wanted := uint64(250), 10
-	if testing.Short() || raceDetector {
-		seeds, wanted = 5, 0
-	}
-	summary := Sweep(t.Context(), stormyRestarts, 1, seeds, 10)
-	for _, failure := range summary.Failures {
-		t.Errorf("%v\nreplay it: go run ./cmd/kestrel sim --verbose --weather %s --first %d", failure.Violation, stormyRestarts, failure.Seed)
-	}
-	for _, moment := range []Moment{OrdinaryRestart, Restart} {
-		if runs := summary.Reached[moment]; runs < wanted {
-			t.Errorf("only %d runs reached %q", runs, moment)
-		}
-	}
-}
-
-func TestPromisesHoldThroughRestartsDuringAChange(t *testing.T) {
-	seeds, wanted := uint64(720), 30
-	if testing.Short() || raceDetector {
-		seeds, wanted = 3, 0
-	}
-	summary := Sweep(t.Context(), stormyRestartsInChanges, 1, seeds, 10)
-	for _, failure := range summary.Failures {
-		t.Errorf("%v\nreplay it: go run ./cmd/kestrel sim --verbose --weather %s --first %d", failure.Violation, stormyRestartsInChanges, failure.Seed)
-	}
-	if runs := summary.Reached[RestartInChange]; runs < wanted {
-		t.Errorf("only %d runs reached %q", runs, RestartInChange)
 	}
 }
 

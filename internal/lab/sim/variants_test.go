@@ -2,12 +2,8 @@ package sim
 
 import "testing"
 
-func TestPromisesHoldWhenRestartsAddAndRekeyValidators(t *testing.T) {
-	sweepReaching(t, stormyRestartSeats, 250, AddedByRestart, RekeyedByRestart)
-}
-
-func TestARestartThatLosesMostOfItsDisksUndoesNoLock(t *testing.T) {
-	sweepReaching(t, stormyRestartLosses, 150, LostKeptDisks, OutlivedLoss)
+func TestPromisesHoldWhenTheChainStallsAmidChanges(t *testing.T) {
+	sweepReaching(t, stormyStalls, 250, NewEpoch)
 }
 
 func TestPromisesHoldWhenANetworkGrowsUnderWrongClocks(t *testing.T) {
@@ -37,9 +33,6 @@ var (
 	forkPlants = []plant{
 		{"a validator that never becomes stale", "which is .* old", []edit{{"internal/protocol/consensus/view.go", "view.FreshUntil = min(", "view.FreshUntil = time.Hour + min("}}},
 	}
-	reseatPlants = []plant{
-		{"a restart that needs its new keys' consent", "needs their consent", []edit{{"chain/epoch.go", "n.Key(v) != previous.Key(v) || slices", "previous == nil || slices"}}},
-	}
 )
 
 func TestPlantedBugsAreFoundInTheVariants(t *testing.T) {
@@ -47,5 +40,4 @@ func TestPlantedBugsAreFoundInTheVariants(t *testing.T) {
 	findPlants(t, stormyUnits, 100, unitPlants)
 	findPlants(t, stormyTwinsLosses, 100, turncoatPlants)
 	findPlants(t, stormyForks, 100, forkPlants)
-	findPlants(t, stormyRestartSeats, 100, reseatPlants)
 }

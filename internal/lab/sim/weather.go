@@ -33,10 +33,8 @@ const (
 	stormyGrowth Weather = "storm-growth"
 	// This short storm strikes while the network starts for the first time.
 	stormyFirstStart Weather = "storm-first-start"
-	// Here the operators sign restarts at any moment, and submit them at once, late, to some validators only, or never.
-	stormyRestarts Weather = "storm-restarts"
-	// Here they also do so while an ordinary change is under way, and the chain stalls as that ends its epoch. It runs only if asked for.
-	stormyRestartsInChanges Weather = "storm-restarts-in-changes"
+	// Here a majority is cut off, or gets only heartbeats, while the validators change.
+	stormyStalls Weather = "storm-stalls"
 	// This is either kind of storm, while an issuer issues and redeems. It runs only if asked for.
 	stormyMoney Weather = "storm-money"
 	// This is a storm in which fewer than a third of the validators forge payments. It runs only if asked for.
@@ -63,10 +61,6 @@ const (
 
 // Each of these adds one kind of trouble to other storms. They run only if asked for.
 const (
-	// Here restarts also add validators, and give others new keys, on their old hosts or on rebuilt ones.
-	stormyRestartSeats Weather = "storm-restart-seats"
-	// Here most of the validators that a restart keeps lose their disks, once all have consented.
-	stormyRestartLosses Weather = "storm-restart-losses"
 	// Here clocks are wrong while a network outgrows its founders.
 	stormyGrowthClocks Weather = "storm-growth-clocks"
 	// Here honest validators lose their disks and change sides, while other keys run twice.
@@ -119,14 +113,14 @@ const loadedShare = 0.02
 // changesShare is the share of the other seeds in which the validators change, and backupsShare the share of the rest that restore backups.
 const changesShare, backupsShare = 0.25, 0.08
 
-// beginningsShare is the share of the rest that are about growth, first starts and restarts.
+// beginningsShare is the share of the rest that are about growth, first starts and stalls.
 const beginningsShare = 0.24
 
 var (
 	lightWeathers = []Weather{
-		fair, oneCrash, stormy, fairChanges, stormyChanges, stormyCheckedChanges, stormyHastyChanges, stormyBackups, stormyEpochEnds, stormyGrowth, stormyFirstStart, stormyRestarts, stormyMoney, stormyFreezes, stormyRetail, stormyKeys, stormyRequests, stormyForgers, fortyForgers,
-		stormyMoves, stormyMovedMajority, stormyOldEpochs, stormyFounders, stormyRestartsInChanges, stormyEnds, stormyForks, stormySeals, stormyTwins, fortyTwins,
-		stormyRestartSeats, stormyRestartLosses, stormyGrowthClocks, stormyTwinsLosses, stormyOldRecords, stormyUnits, stormyAnchors, stormySomeAnchors, stormyRefunds,
+		fair, oneCrash, stormy, fairChanges, stormyChanges, stormyCheckedChanges, stormyHastyChanges, stormyBackups, stormyEpochEnds, stormyGrowth, stormyFirstStart, stormyStalls, stormyMoney, stormyFreezes, stormyRetail, stormyKeys, stormyRequests, stormyForgers, fortyForgers,
+		stormyMoves, stormyMovedMajority, stormyOldEpochs, stormyFounders, stormyEnds, stormyForks, stormySeals, stormyTwins, fortyTwins,
+		stormyGrowthClocks, stormyTwinsLosses, stormyOldRecords, stormyUnits, stormyAnchors, stormySomeAnchors, stormyRefunds,
 	}
 	// loadedWeathers are those that a seed may choose.
 	loadedWeathers = []Weather{lossyLinks, relayedLane, checkOverload, diskOverload, uplinkOverload, hotLane}
@@ -164,7 +158,7 @@ func (w Weather) forSeed(seed uint64) Weather {
 	case d.chance(backupsShare):
 		return stormyBackups
 	case d.chance(beginningsShare):
-		return pick(d, stormyGrowth, stormyFirstStart, stormyRestarts)
+		return pick(d, stormyGrowth, stormyFirstStart, stormyStalls)
 	}
 	return w
 }

@@ -189,12 +189,11 @@ type Role struct {
 	Absent func(ctx context.Context, transfer chain.Hash, before uint64) bool
 	// Explain returns attributes for a line in the log that says that the node is not current.
 	Explain func() []any
-	// SubBlocks, Kept, Shed, NextNonce, Consent and Voter are optional, as in rpc.Config.
+	// SubBlocks, Kept, Shed, NextNonce and Voter are optional, as in rpc.Config.
 	SubBlocks func(context.Context, api.BlockParams) (api.Block, error)
 	Kept      func(ctx context.Context, seq uint64, base *chain.Header) (*chain.Ancestor, *api.Error)
 	Shed      func(*chain.Payment) *api.Error
 	NextNonce func(context.Context, chain.Address) uint64
-	Consent   func(context.Context, replica.ConsentRequest) (api.Consent, error)
 	Voter     func() api.LogEnd
 	Reports   func() []api.Report
 }
@@ -243,7 +242,7 @@ func (d *Daemon) Serve(ctx context.Context, role Role) error {
 			Absent: role.Absent, Shed: role.Shed, Step: role.Step,
 			Role: role.Name, Genesis: s.Genesis, Replica: d.Replica.Reader, Node: timed, Log: s.Log, Metrics: d.Metrics,
 			Limits: d.limits(limit.OpenFiles()), Access: s.Access, OldestProtocol: s.OldestProtocol, PrivateMetrics: s.MetricsListener != nil,
-			SubBlocks: role.SubBlocks, Kept: role.Kept, NextNonce: role.NextNonce, Consent: role.Consent, Voter: role.Voter, Reports: role.Reports, Checked: checked, Mount: mount, Now: s.Now,
+			SubBlocks: role.SubBlocks, Kept: role.Kept, NextNonce: role.NextNonce, Voter: role.Voter, Reports: role.Reports, Checked: checked, Mount: mount, Now: s.Now,
 		})
 	})
 	return group.Wait()

@@ -59,7 +59,7 @@ type Node interface {
 	Evidence() []api.Evidence
 }
 
-// Config is what Serve needs. Log, Metrics, Limits, Access, Mount, SubBlocks, Kept, Absent, Shed, NextNonce, Consent, Voter, Checked and Now are optional.
+// Config is what Serve needs. Log, Metrics, Limits, Access, Mount, SubBlocks, Kept, Absent, Shed, NextNonce, Voter, Checked and Now are optional.
 type Config struct {
 	Role    api.Role
 	Genesis *genesis.Genesis
@@ -85,8 +85,6 @@ type Config struct {
 	Shed func(*chain.Payment) *api.Error
 	// NextNonce returns the nonce that follows an account's transfers in the node's own lane.
 	NextNonce func(context.Context, chain.Address) uint64
-	// Consent is a validator's, as in replica.Writer.
-	Consent func(ctx context.Context, restart replica.ConsentRequest) (api.Consent, error)
 	// Voter returns a validator's Keys, Term, Forgetful and Sure.
 	Voter func() api.LogEnd
 	// Reports returns a validator's, as in api.Seal.

@@ -17,7 +17,6 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
-	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/lab/rpctest"
 	"kestrel/internal/node/rpc"
@@ -194,14 +193,9 @@ func TestANodesAnswersMatchItsDescription(t *testing.T) {
 		d.node.ChangeValidators(d.Rekey(0))
 		answered(api.MethodAct, api.ActParams{Subject: "validators"})
 		d.node.Finalize()
-		restart := d.InVersion(chain.LatestProtocol, d.OrdinaryRestartProof(d.node.LatestLock(), 2))
-		request := *restart
-		request.Request(chaintest.Submitter, 0)
-		answered(api.MethodConsent, api.ConsentParams{Proof: request.Append(nil), DryRun: true})
-		answered(api.MethodConsent, api.ConsentParams{Proof: request.Append(nil)})
+		restart := d.InVersion(4, d.OrdinaryRestartProof(d.node.LatestLock(), 2))
 		answered(api.MethodEpochs, api.EpochsParams{})
-		answered(api.MethodWithdraw, api.WithdrawParams{Act: restart.Act.Append(nil), Signature: chaintest.Submitter.Sign(chain.WithdrawalDigest(restart.Act.Digest()))})
-		answered(api.MethodRestart, api.RestartParams{Proofs: chain.EpochProofs{restart}.Append(nil)})
+		must(t, d.node.Epochs.Learn(restart))
 		answered(api.MethodEpochs, api.EpochsParams{})
 		answered(api.MethodHandover, api.HandoverParams{Handover: d.node.Handover(2, 1).Append(nil)})
 		answered(api.MethodSeal, api.SealParams{Seq: 1, Testimony: true})

@@ -13,9 +13,9 @@ func (c *call) end(p *api.EndParams) *api.Error {
 	if (len(p.End) == 0) == (len(p.Genesis) == 0) {
 		return api.Errorf(api.CodeInvalidParams, "params: give either an end or a genesis")
 	}
-	c.server.restarting.Lock()
+	c.server.verifying.Lock()
 	err := c.server.Replica.Ending().Take(*p)
-	c.server.restarting.Unlock()
+	c.server.verifying.Unlock()
 	switch {
 	case errors.Is(err, chain.ErrUnauthorized):
 		return api.Errorf(api.CodeActUnauthorized, "%v", err)

@@ -2,11 +2,9 @@ package rpc
 
 import (
 	"context"
-	"slices"
 
 	"kestrel/api"
 	"kestrel/chain"
-	"kestrel/internal/state/replica"
 )
 
 func (c *call) epochs(p *api.EpochsParams) *api.Error {
@@ -57,9 +55,9 @@ func (c *call) replyEpochs(p *api.EpochsParams, kept *chain.Ancestor, keptLater 
 	}
 	answer := api.Epochs{
 		Kept: kept, KeptLater: keptLater, Beginning: beginning, HeldBack: heldBack, History: c.history(p),
-		Ending: encodeEnding(c.server.Replica.Epochs.LockedEnding()), Log: c.logEnd(),
+		Log:  c.logEnd(),
 		Lock: lock, Succession: append([]*chain.Act{}, c.server.Replica.Epochs.Succession()...),
-		RestartEpoch: c.server.Replica.Epochs.RestartEpoch(), Epoch: network.Epoch, Protocol: network.Protocol, OldestClient: network.OldestClient, Validators: network.Seats,
+		Epoch: network.Epoch, Protocol: network.Protocol, OldestClient: network.OldestClient, Validators: network.Seats,
 		Proofs: append([]*chain.EpochProof{}, proofs...), AsOf: c.asOfHead(),
 	}
 	if end := c.server.Replica.Ending().End(); end != nil {
@@ -93,81 +91,11 @@ func (c *call) logEnd() *api.LogEnd {
 		return nil
 	}
 	own := c.server.Voter()
-	head, succession := c.server.Replica.Epochs.LogEnd()
+	head := c.server.Replica.Epochs.LogEnd()
 	if head.Header.Seq == 0 {
 		return nil
 	}
-	return &api.LogEnd{
-		Header: head.Header, Term: max(own.Term, head.Header.Term), Keys: own.Keys, Forgetful: own.Forgetful, Sure: own.Sure,
-		Succession: append([]*chain.Act{}, succession...), Ending: encodeEnding(head.Ending()),
-	}
-}
-
-func encodeEnding(change *chain.SetValidators) chain.Bytes {
-	if change == nil {
-		return nil
-	}
-	return change.NewEpoch.Append(nil)
-}
-
-// consent needs no permission of its own, because the proof carries the operators' signatures.
-func (c *call) consent(p *api.ConsentParams) *api.Error {
-	if c.server.Consent == nil {
-		return api.Errorf(api.CodeActNotAllowed, "only a validator can consent to a restart")
-	}
-	proof, err := chain.Decode[chain.EpochProof](p.Proof)
-	if err == nil { // here, so that a stranger cannot keep the validator's loop busy
-		_, err = c.server.Replica.Epochs.AfterRestart(proof)
-	}
-	if err != nil {
-		return api.Errorf(api.CodeFalseEpoch, "%v", err)
-	}
-	return c.detach(defaultWait, func(ctx context.Context) *api.Error {
-		consent, err := c.server.Consent(ctx, replica.ConsentRequest{EpochProof: proof, DryRun: p.DryRun, Round: p.Round})
-		if err != nil {
-			return api.Errorf(api.CodeActNotAllowed, "%v", err)
-		}
-		consent.AsOf = c.asOfHead()
-		return c.reply(consent)
-	})
-}
-
-// withdraw needs none, because it carries the submitter's signature.
-func (c *call) withdraw(p *api.WithdrawParams) *api.Error {
-	var acts []*chain.Act
-	for _, encoded := range append([]chain.Bytes{p.Act}, p.Appointments...) {
-		act, err := chain.Decode[chain.Act](encoded)
-		if err != nil {
-			return api.Errorf(api.CodeActNotAllowed, "%v", err)
-		}
-		acts = append(acts, act)
-	}
-	if err := c.server.Replica.Epochs.Withdraw(acts[0], p.Signature, acts[1:]...); err != nil {
-		return api.Errorf(api.CodeActNotAllowed, "%v", err)
-	}
-	return c.reply(api.Withdrawn{StoppedFor: c.server.Replica.Epochs.Consented(), AsOf: c.asOfHead()})
-}
-
-// restart needs none either.
-func (c *call) restart(p *api.RestartParams) *api.Error {
-	c.server.restarting.Lock()
-	err := c.learnRestart(p)
-	c.server.restarting.Unlock()
-	if err != nil {
-		return api.Errorf(api.CodeFalseEpoch, "%v", err)
-	}
-	return c.epochs(&api.EpochsParams{After: chain.MaxEpoch})
-}
-
-func (c *call) learnRestart(p *api.RestartParams) error {
-	packed, err := chain.Decode[chain.PackedProofs](p.Proofs)
-	if err != nil {
-		return err
-	}
-	if slices.ContainsFunc(packed.Proofs[max(len(packed.Proofs)-1, 0):], (*chain.EpochProof).Forced) {
-		return chain.ErrForced
-	}
-	return c.server.Replica.Epochs.Learn(packed.Proofs...)
+	return &api.LogEnd{Header: head.Header, Term: max(own.Term, head.Header.Term), Keys: own.Keys, Forgetful: own.Forgetful}
 }
 
 // lastRestart returns nil if the operators have never restarted the chain.

@@ -17,7 +17,6 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
-	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/lab/rpctest"
 	"kestrel/internal/node/encode"
@@ -35,17 +34,14 @@ type question struct {
 
 // questionsAbout asks about a purchase that was paid, one that was revoked, a transfer and the latter's block.
 // Ethereum's methods that need no chain are asked without parameters.
-func questionsAbout(f *fixture, paid, revoked chain.Purchase, transfer *chain.Payment, at *chain.Header, restart *chain.EpochProof) []question {
+func questionsAbout(f *fixture, paid, revoked chain.Purchase, transfer *chain.Payment, at *chain.Header) []question {
 	id, hash, number := f.ID(paid), transfer.Transfer.Hash, fmt.Sprintf("%#x", at.Seq)
 	blockHash := fmt.Sprintf("%#x%016x", at.Hash[:24], at.Seq)
 	raw := transfer.Transfer.Raw
 	questions := []question{
 		{api.MethodDiscover, struct{}{}},
-		{api.MethodConsent, api.ConsentParams{Proof: restart.Append(nil), DryRun: true}},
-		{api.MethodWithdraw, api.WithdrawParams{Act: restart.Act.Append(nil), Signature: chaintest.Submitter.Sign(chain.WithdrawalDigest(restart.Act.Digest()))}},
 		{api.MethodEnd, api.EndParams{}},
 		{api.MethodSeal, api.SealParams{Seq: at.Seq, TimeoutMS: 1000}}, {api.MethodHandover, api.HandoverParams{}},
-		{api.MethodRestart, api.RestartParams{Proofs: chain.EpochProofs{}.Append(nil)}},
 		{api.MethodPayment, api.PaymentParams{ID: f.ID(revoked)}},
 		{api.MethodPayment, api.PaymentParams{ID: f.ID(revoked), Wait: chain.Final}},
 		{api.MethodPayment, api.PaymentParams{ID: f.ID(revoked), Wait: chain.Locked, WhileStale: true}},
@@ -126,7 +122,7 @@ func honest(q question, got, truth string, head chain.Position) bool {
 	case asOf == nil:
 		return false
 	case !asOf.Stale: // These describe the node itself too, or its way to the sub-blocks.
-		own := slices.Contains([]string{api.MethodStatus, api.MethodEpochs, api.MethodRestart}, q.method) || r.Error.Data.Retry != "" && r.Error.Data.Retry != api.RetryNever && r.Error.Code != api.CodeNotFound
+		own := slices.Contains([]string{api.MethodStatus, api.MethodEpochs}, q.method) || r.Error.Data.Retry != "" && r.Error.Data.Retry != api.RetryNever && r.Error.Code != api.CodeNotFound
 		return asOf.Position == head && (own || r.Result.State != "" && r.Result.State == want.Result.State && bytes.Equal(r.Result.Receipt, want.Result.Receipt))
 	case r.Error.Code != 0:
 		return r.Error.Code != api.CodeNotFound && r.Error.Data.Scope != api.ScopePurchase
@@ -154,10 +150,7 @@ func askEverything(t *testing.T, fault, fate string) {
 	}
 	node, revoked := f.Serve(behind, rpc.Limits{}), f.Purchase(0, 1, 7)
 	node.Intercept(rpctest.Lose)
-	node.Consent = func(replica.ConsentRequest) (api.Consent, error) { time.Sleep(time.Second); return api.Consent{}, nil }
-	source.Consent = node.Consent
 	source.Finalize()
-	restart := f.RestartProof(source.LatestLock(), 8)
 	source.Propose(revoked)
 	node.Follow(source.Node)
 	node.SetHealth(fault != "has never caught up", fault != "is paused")
@@ -172,7 +165,7 @@ func askEverything(t *testing.T, fault, fate string) {
 
 	f.node = node
 	judgeStreams := openEveryStream(f, paid.Payee, fault != "has never caught up")
-	questions := questionsAbout(f, paid, revoked, transfer, at, restart)
+	questions := questionsAbout(f, paid, revoked, transfer, at)
 	// A paused node was current when it was asked, so it may answer as of then or later, unless that has been revoked.
 	wasTrue := func(got string) bool {
 		_, asOf := parseResponse(got)

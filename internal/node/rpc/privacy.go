@@ -26,7 +26,7 @@ var disclosures = byMethod([]disclosureRow{
 	}},
 	// These carry their own signatures.
 	{toAnyone, []string{
-		api.MethodSend, api.MethodConsent, api.MethodWithdraw, api.MethodRestart, api.MethodEnd, api.MethodHandover, "eth_sendRawTransaction", "eth_sendRawTransactionSync",
+		api.MethodSend, api.MethodEnd, api.MethodHandover, "eth_sendRawTransaction", "eth_sendRawTransactionSync",
 	}},
 	// These name one payment, by what only those concerned can know: its id, its hash or its request.
 	{toAnyone, []string{api.MethodPayment, api.MethodRequest, api.MethodAbsence, "eth_getTransactionByHash", "eth_getTransactionReceipt"}},

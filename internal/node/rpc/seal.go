@@ -74,11 +74,11 @@ func (c *call) handover(p *api.HandoverParams) *api.Error {
 	if err != nil {
 		return api.Errorf(api.CodeInvalidParams, "params/handover: %v", err)
 	}
-	c.server.restarting.Lock()
+	c.server.verifying.Lock()
 	if err = c.server.Replica.Network().VerifyHandover(handover); err == nil {
 		err = c.server.Replica.Seals().Handovers.Take(handover)
 	}
-	c.server.restarting.Unlock()
+	c.server.verifying.Unlock()
 	switch {
 	case errors.Is(err, chain.ErrUnauthorized):
 		return api.Errorf(api.CodeActUnauthorized, "%v", err)

@@ -45,8 +45,8 @@ type server struct {
 	running  tasks
 	// These are the node's side of a share.
 	largeRequests, spareRequests, blocks, paths, bodies limit.Semaphore
-	// restarting is held to read and verify the proofs of a restart. Anyone may send those, and must not get every core for it.
-	restarting sync.Mutex
+	// verifying is held to read and verify an end or a handover. Anyone may send those, and must not get every core for it.
+	verifying sync.Mutex
 }
 
 // Serve serves the API until the context ends. It closes the listener, and no

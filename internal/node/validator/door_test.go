@@ -175,10 +175,5 @@ func TestNoRequestWaitsForRoomInTheQueueOfALoopThatIsStuck(t *testing.T) {
 		if nonce := n.nextNonce(t.Context(), chain.Address{}); nonce != 0 || time.Since(began) > stuckAfter {
 			t.Errorf("the nonce is %d after %v", nonce, time.Since(began))
 		}
-		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-		defer cancel()
-		if err := n.awaitMarker(ctx); !errors.Is(err, context.DeadlineExceeded) {
-			t.Errorf("the wait for the marker ended with: %v", err)
-		}
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -16,7 +17,6 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/client"
-	"kestrel/internal/admin"
 	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/protocol/chaintime"
@@ -70,6 +70,31 @@ func startOnStoredFolder(t *testing.T, stored string, latest bool) {
 			t.Errorf("the held money or the key is gone: %+v, %+v", balance, keys)
 		}
 	}
+}
+
+// Release 0.3.0 wrote this folder, of a sole validator in version 4 that had consented to a restart into epoch 8.
+func TestAFolderWithAnOpenConsentStaysStoppedAndSaysWhy(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		memory, dir := memnet.New(), unpack(t, "testdata/consent-0.3.0.zip")
+		time.Sleep(2 * storedFolderAge)
+		n := &network{Network: chaintest.NewNetwork(1, 2, 0), t: t, net: memory, peers: memory.Addresses(1), members: []*member{{dir: filepath.Join(dir, "0")}}}
+		var locked []chain.Position
+		for range 2 {
+			n.start(0)
+			time.Sleep(time.Minute)
+			n.expectPage(n.members[0].url+"/readyz", http.StatusServiceUnavailable, "until epoch 8 begins")
+			var status api.Status
+			n.check(n.members[0].Call(t.Context(), api.MethodStatus, nil, &status))
+			if locked = append(locked, status.Locked); status.Voting || status.Locked != locked[0] {
+				t.Errorf("it has gone on: %+v", status)
+			}
+			n.stop(0)
+		}
+		s := must(store.OpenReadOnly(n.members[0].dir, n.Genesis.Network.ID))
+		if kept := s.HasRows(store.Consent); s.Close() != nil || !kept || !s.WasBefore(12) {
+			t.Error("release 0.3.0 would not find the consent")
+		}
+	})
 }
 
 func TestAFolderGetsThePresentFormatWhenItsChainSwitches(t *testing.T) {
@@ -174,23 +199,9 @@ func (n *network) move(epoch chain.Epoch) { n.moveTo(epoch, chain.FirstProtocol)
 func (n *network) moveTo(epoch chain.Epoch, version chain.Protocol) {
 	operator := n.operator(0)
 	defer operator.Close()
-	must(operator.Submit(n.t.Context(), n.Act(0, &chain.SetValidators{AllowHalt: true, NewEpoch: chain.NewEpoch{
+	must(operator.Submit(n.t.Context(), n.Act(uint64(epoch-1), &chain.SetValidators{AllowHalt: true, Follows: operator.Network().BegunBy(), NewEpoch: chain.NewEpoch{
 		Epoch: epoch, Protocol: version, Succession: chain.SuccessionHash(nil), Edits: []chain.Edit{{Kind: chain.MoveValidator, Address: "127.0.0.1:7500"}},
 	}})))
-}
-
-// restartChain begins an epoch by the operators' keys, and the consent of a sole validator.
-func (n *network) restartChain(epoch chain.Epoch, removals ...chain.Edit) {
-	ctx, operator := n.t.Context(), n.operator(len(removals))
-	defer operator.Close()
-	base := must(admin.Of(operator).RestartBase(ctx))
-	if log := base.Log; log != nil && log.Seq > base.Seq { // it has voted for more than it has seen locked
-		base, log.Certified = log, base.Certified
-	}
-	must(admin.Of(operator).DeliverRestart(ctx, must(admin.Of(operator).ProveRestart(ctx, n.Act(0, &chain.Restart{
-		NewEpoch: chain.NewEpoch{Epoch: epoch, Protocol: chain.FirstProtocol, Succession: base.Appoint(), Edits: removals}, After: base.Position(), Term: base.Rank.Term,
-		Certified: base.Certified, Submitter: chaintest.Submitter.Public(),
-	}), chaintest.Submitter))))
 }
 
 func TestAChainInARetiredVersionTakesOnlyTheSwitch(t *testing.T) {

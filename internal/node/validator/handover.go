@@ -2,6 +2,7 @@ package validator
 
 import (
 	"fmt"
+	"time"
 
 	"kestrel/api"
 	"kestrel/chain"
@@ -19,6 +20,24 @@ func (n *node) dueChange(payment *chain.Payment) *chain.SetValidators {
 	return change
 }
 
+// sealingPatience is how long a lane puts a change off while no seal comes, before it refuses that.
+const sealingPatience = 20 * time.Second
+
+// A sealingPause is what a lane knows of a pause that has put a change off.
+type sealingPause struct {
+	// sealed is the latest sealed block, and since is when the first change came after that.
+	sealed uint64
+	since  time.Duration
+}
+
+// awaitsSeal reports whether a pause is so recent that a handover or a seal may just be on its way. It runs on the loop.
+func (n *node) awaitsSeal() bool {
+	if sealed := n.replica.Seals().Block(); n.sealingPause == nil || n.sealingPause.sealed != sealed {
+		n.sealingPause = &sealingPause{sealed, n.steady()}
+	}
+	return n.steady()-n.sealingPause.since < sealingPatience
+}
+
 // refuseEndOfSealing refuses a change of validators while too few of the present ones can hand over. Those who can also seal, so it goes by the seals,
 // and by the links, which show a failure sooner. It runs on the loop.
 func (n *node) refuseEndOfSealing(payment *chain.Payment) *api.Error {
@@ -34,6 +53,8 @@ func (n *node) refuseEndOfSealing(payment *chain.Payment) *api.Error {
 	}
 	if live < present.Supermajority() {
 		why = fmt.Sprintf("only %d of the %d validators are in touch, and %d must hand over", live, present.Members(), present.Supermajority())
+	} else if why != "" && n.awaitsSeal() {
+		return api.Refusef(api.CodeOverloaded, "the change waits for sealing to go on: %s", why).After(rereadingHold)
 	}
 	if why == "" {
 		return nil

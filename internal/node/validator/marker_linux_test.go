@@ -123,6 +123,7 @@ func TestAValidatorSaysWhoHasStoppedForARestart(t *testing.T) {
 		n.pay(0, 0)
 		n.stop(1)
 		n.consentToRestart(0)
+		n.expectPage(n.members[0].url+"/readyz", http.StatusServiceUnavailable, "run release 0.3.0 on this folder")
 		if err := os.RemoveAll(n.members[1].runtimeDir); err != nil {
 			t.Fatal(err)
 		}

@@ -266,11 +266,14 @@ func TestALaneRefusesAChangeThatWouldEndSealingUnlessTheActSaysSo(t *testing.T) 
 		forgets, endSealing, refused bool
 		// hasty acts before anybody can see that sealing has paused.
 		hasty bool
+		// returns has validator 2 come back while the act is being submitted.
+		returns bool
 	}{
 		"three of four can hand over":  {validators: 4},
 		"two of three can":             {validators: 3, refused: true},
 		"two of three, since a moment": {validators: 3, hasty: true, refused: true},
 		"two of four can":              {validators: 4, forgets: true, refused: true},
+		"the third is on its way":      {validators: 4, forgets: true, returns: true},
 		"the act says so":              {validators: 3, endSealing: true},
 	} {
 		memnet.Run(t, name, func(t *testing.T) {
@@ -279,8 +282,10 @@ func TestALaneRefusesAChangeThatWouldEndSealingUnlessTheActSaysSo(t *testing.T) 
 			if n.stop(2); c.forgets {
 				n.stop(1)
 				newHost := t.TempDir()
-				n.adjust = append(n.adjust, func(_ int, config *Config) {
-					config.Anchor, config.AllowNoAnchor, config.RecordPrefix = "", true, filepath.Join(newHost, "key")
+				n.adjust = append(n.adjust, func(v int, config *Config) {
+					if v == 1 {
+						config.Anchor, config.AllowNoAnchor, config.RecordPrefix = "", true, filepath.Join(newHost, "key")
+					}
 				})
 				n.start(1)
 			}
@@ -291,8 +296,16 @@ func TestALaneRefusesAChangeThatWouldEndSealingUnlessTheActSaysSo(t *testing.T) 
 			change := &chain.SetValidators{GiveUpHistory: true, EndSealing: c.endSealing, NewEpoch: chain.NewEpoch{
 				Epoch: 1, Protocol: chain.LatestProtocol, Succession: chain.SuccessionHash(nil), Edits: []chain.Edit{{Kind: chain.RemoveValidator, Validator: 2}},
 			}}
-			_, err := n.connect(n.members[0].url).Submit(t.Context(), n.Act(0, change))
-			if (err != nil) != c.refused || c.refused && !strings.Contains(err.Error(), "would end sealing") {
+			operator, act, submitted := n.connect(n.members[0].url), n.Act(0, change), make(chan error, 1)
+			go func() {
+				_, err := operator.Submit(t.Context(), act)
+				submitted <- err
+			}()
+			if c.returns {
+				time.Sleep(sealingPatience / 2)
+				n.start(2)
+			}
+			if err := <-submitted; (err != nil) != c.refused || c.refused && !strings.Contains(err.Error(), "would end sealing") {
 				t.Errorf("got %v", err)
 			}
 		})

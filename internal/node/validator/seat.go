@@ -11,9 +11,7 @@ import (
 	"kestrel/chain"
 	"kestrel/internal/node/epochsync"
 	"kestrel/internal/protocol/chainlog"
-	"kestrel/internal/state/replica"
 	"kestrel/internal/transport/peer"
-	"kestrel/internal/wait"
 )
 
 // A keyring holds the keys that the operator has given the validator, in order. One goroutine at a time uses it.
@@ -215,47 +213,7 @@ func (n *node) voter() api.LogEnd {
 	if report := n.seat.Load(); report != nil {
 		keys = report.held
 	}
-	return api.LogEnd{Keys: keys, Term: chainlog.LastTerm(n.store), Forgetful: n.forgetful(), Sure: n.currentView().Sure}
-}
-
-// consent answers a request to consent to a restart. A validator that waits for a seat can, since the restart may give it one.
-func (n *node) consent(ctx context.Context, restart replica.ConsentRequest) (api.Consent, error) {
-	for n.calls.isOpen(n.steady()) { // if its disk is old, it hears of the running chain meanwhile
-		if !wait.For(ctx, operatorPoll) {
-			return api.Consent{}, ctx.Err()
-		}
-	}
-	consent, err := ask(ctx, &n.mailbox, func() (consent api.Consent, err error) {
-		if n.core != nil {
-			consent, err = n.core.Consent(restart)
-		} else {
-			consent, err = n.daemon.Replica.Consent(restart, n.keys.keys, replica.Standing{LastTerm: chainlog.LastTerm(n.store)})
-		}
-		if err == nil && !restart.DryRun {
-			n.Log.Warn("consented to a restart of the chain, and stopped until it begins", "epoch", n.replica.Epochs.Consented(), "act", restart.Act.Digest())
-		}
-		return consent, err
-	})
-	if err != nil {
-		return api.Consent{}, err
-	}
-	return consent, n.awaitMarker(ctx)
-}
-
-// awaitMarker waits until the sync marker covers all that the core has committed. Until then, an older copy of the disk would pass for current.
-func (n *node) awaitMarker(ctx context.Context) error {
-	for wait.For(ctx, time.Millisecond) {
-		unsynced, err := ask(ctx, &n.mailbox, func() (unsynced bool, _ error) {
-			if n.core != nil {
-				_, unsynced = n.core.Unsynced()
-			}
-			return unsynced, nil
-		})
-		if !unsynced {
-			return err
-		}
-	}
-	return ctx.Err()
+	return api.LogEnd{Keys: keys, Term: chainlog.LastTerm(n.store), Forgetful: n.forgetful()}
 }
 
 func (n *node) newDesk() *epochsync.Desk {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -23,6 +24,7 @@ import (
 	"kestrel/internal/node/daemon"
 	"kestrel/internal/protocol/recovery"
 	"kestrel/internal/state/replica"
+	"kestrel/internal/state/store"
 	"kestrel/internal/transport/peer"
 )
 
@@ -284,19 +286,13 @@ func TestAValidatorWithoutASeatCountsNoPeers(t *testing.T) {
 	})
 }
 
+// consentToRestart starts a validator again, with a consent in its folder as release 0.3.0 left it there.
 func (n *network) consentToRestart(v int) {
-	n.eventually(func() error {
-		var epochs api.Epochs
-		if err := n.members[v].Call(n.t.Context(), api.MethodEpochs, api.EpochsParams{}, &epochs); err != nil {
-			return err
-		}
-		base := *epochs.Lock
-		if end := epochs.Log.Header; end.Hash != base.Certificate.Hash { // It may have proposed more as the other one stopped.
-			base = chain.UnlockedBase(end)
-		}
-		request := n.OrdinaryRestartProof(&base, 8)
-		const round = 1000
-		request.Request(chaintest.Submitter, round)
-		return n.members[v].Call(n.t.Context(), api.MethodConsent, api.ConsentParams{Proof: request.Append(nil), Round: round}, new(api.Consent))
-	})
+	var epochs api.Epochs
+	n.check(n.members[v].Call(n.t.Context(), api.MethodEpochs, api.EpochsParams{}, &epochs))
+	base := chain.UnlockedBase(epochs.Log.Header)
+	n.stop(v)
+	s := must(store.Open(n.members[v].dir, n.Genesis.Network.ID))
+	n.check(errors.Join(s.Write(chaintest.ConsentRow(n.OrdinaryRestartProof(&base, 8), false)), s.Close()))
+	n.start(v)
 }

@@ -111,7 +111,8 @@ type node struct {
 	// Only the loop's goroutine touches the core, which holds the replica's Writer. The others write to the mailbox, and read what is published.
 	core *consensus.Core
 	// trial is the latest, or nil. It is the loop's too.
-	trial *trial
+	trial        *trial
+	sealingPause *sealingPause
 	mailbox
 	published
 
@@ -239,7 +240,7 @@ func (n *node) serve(stop context.Context) error {
 	})
 	group.Go(func() error {
 		return n.daemon.Serve(ctx, daemon.Role{
-			Name: api.RoleValidator, Node: n, Relay: n.relays, Backfill: n.backfill, Shed: n.shed, NextNonce: n.nextNonce, Consent: n.consent, Voter: n.voter, Reports: n.sealing.signedReports,
+			Name: api.RoleValidator, Node: n, Relay: n.relays, Backfill: n.backfill, Shed: n.shed, NextNonce: n.nextNonce, Voter: n.voter, Reports: n.sealing.signedReports,
 			Step:    n.busy.Elapsed,
 			Explain: func() []any { return []any{"round", n.currentView().Term.Round()} },
 		})

@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -161,47 +160,6 @@ func (c *Core) enterEpoch() {
 	} else {
 		c.mempool.CloseLane()
 	}
-}
-
-// Consent is as in replica.Writer. It must not be called in the middle of a step.
-// A consent to an ordinary restart is a promise like any other, so the driver holds it back while anything is Unsynced.
-func (c *Core) Consent(restart replica.ConsentRequest) (api.Consent, error) {
-	c.followEpoch()
-	// The base may have been locked by a node that is gone. Once we have locked it too, the others can catch up with us.
-	// But not if we have stopped: the restart that we wait for may be complete, and would abandon us for that lock.
-	if base := restart.Certificate; c.seat.held && !c.log.Halted() && c.Network.VerifyCertificate(base) == nil {
-		c.log.Lock(base)
-	}
-	c.commit()
-	ahead := 0
-	for v := range c.health.Living() {
-		if c.heard[v].locked > restart.Certificate.Seq {
-			ahead++
-		}
-	}
-	if ahead >= c.Network.Quorum() && c.hears(c.Self) && !c.log.Halted() {
-		return api.Consent{}, fmt.Errorf("%w: the chain has moved on, and a majority of the validators is in touch", replica.ErrNoConsent)
-	}
-	if err := c.election.Freeze.Check(c.Now); err != nil {
-		return api.Consent{}, fmt.Errorf("%w: %w", replica.ErrNoConsent, err)
-	}
-	consent, err := c.Replica.Consent(restart, c.seat.keys, replica.Standing{
-		Sure: c.seat.held && c.election.Sure(), Empty: c.log.Trust.Lost(), OnceLocked: c.election.OnceLocked(),
-		Waited: c.hasWaitedAt(restart.Certificate.Seq), Round: c.log.Raft.Term().Round(), LastTerm: c.log.Raft.Last().Term,
-	})
-	if err == nil && !restart.DryRun {
-		c.election.NoteConsent(restart.Act.Digest())
-	}
-	c.followEpoch()
-	c.takeSeat()
-	c.commit()
-	return consent, err
-}
-
-// hasWaitedAt reports whether we have had our seat for a marker's lifetime, with no sign that the chain runs or has locked more than this seq.
-func (c *Core) hasWaitedAt(seq uint64) bool {
-	return (c.seat.held || c.election.Stopped) && c.Now-max(c.seat.addedAt, c.seat.openAt) > c.election.MarkerLifetime() &&
-		!slices.ContainsFunc(c.heard, func(s status) bool { return s.locked > seq })
 }
 
 // losesSeat reports whether the open block removes us, so that our lane had better accept no more.

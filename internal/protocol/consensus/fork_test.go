@@ -124,18 +124,6 @@ func TestEveryRouteRevealsAConflictingCertificate(t *testing.T) {
 	})
 }
 
-func TestAValidatorThatHasHaltedOnAForkConsentsToNoRestart(t *testing.T) {
-	t.Parallel()
-	c, right := splitWithTwin(t)
-	right.run(5 * time.Second)
-	reconnect(c, right)
-	c.run(3 * time.Second)
-	for _, n := range c.nodes[1:] {
-		n.dead = true
-	}
-	c.expectRefusal(c.nodes[0], c.draftRestart(c.nodes[0], 8), "halted on a fork")
-}
-
 func TestALiarCannotFakeAFork(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 5)

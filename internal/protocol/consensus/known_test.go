@@ -38,21 +38,6 @@ func TestKnownIssueRebuiltFoundersBeginASecondChainAndRefillEachOther(t *testing
 	knownissue.Expect(t, "it fetches the second chain", emptied.locked().Seq > 0 && c.header(emptied, 1).Hash != c.header(first, 1).Hash)
 }
 
-func TestKnownIssueARestartIsStrandedIfMostOfItsDisksAreLostAndTheRestRestart(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 5)
-	kept, removed := c.starveMajority()
-	restart := c.draftOrdinary(kept[0], 8, removed...)
-	c.expect(c.gatherConsents(restart, kept...) == len(kept), "too few consent")
-	removed[0].dead, removed[1].dead, c.lose = true, true, nil
-	kept = []*node{c.restartProcess(kept[0]), c.start(kept[1].Self, new(store.Memory)), c.start(kept[2].Self, new(store.Memory))}
-	for _, n := range kept {
-		c.check(n.Replica.Epochs.Learn(restart))
-	}
-	c.attended = true
-	c.expectKnownHalt(kept[0])
-}
-
 func TestKnownIssueARejoinOnSlowDisksMakesVerdictsLate(t *testing.T) {
 	t.Parallel()
 	const syncTime = 400 * time.Millisecond

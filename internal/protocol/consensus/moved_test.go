@@ -261,17 +261,3 @@ func TestAValidatorWithAnAnchorRejoinsBehindACutLink(t *testing.T) {
 		c.expectProgress()
 	}
 }
-
-func TestARestartGoesOnIfMostOfItsDisksAreLostBeforeItBegins(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 5)
-	kept, removed := c.starveMajority()
-	restart := c.draftOrdinary(kept[0], 8, removed...)
-	c.expect(c.gatherConsents(restart, kept...) == len(kept), "too few consent")
-	removed[0].dead, removed[1].dead, c.lose = true, true, nil
-	kept[1], kept[2] = c.start(kept[1].Self, new(store.Memory)), c.start(kept[2].Self, new(store.Memory))
-	for _, n := range kept {
-		c.check(n.Replica.Epochs.Learn(restart))
-	}
-	c.expectProgress(kept...)
-}

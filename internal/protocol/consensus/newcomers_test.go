@@ -1,8 +1,6 @@
 package consensus
 
 import (
-	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -69,41 +67,6 @@ func TestAnOrderThatIsHeardAfterItsFreezeMakesNoKeyNew(t *testing.T) {
 	c.expect(!late.election.NewKey(), "a founder that has lost its disk takes its key for a new one")
 }
 
-func TestAConsentDoesNotBeginARestartThatHasRunWithoutItsProcess(t *testing.T) {
-	t.Parallel()
-	for _, absence := range []string{"it has a new key", "another host has its seat"} {
-		t.Run(absence, func(t *testing.T) {
-			c := newCluster(t, 4)
-			c.proposerAfter(2)
-			c.rebootAll()
-			absent, others := c.nodes[3], slices.Clone(c.nodes[:3])
-			var edits []chain.Edit
-			if absence == "it has a new key" {
-				edits = append(edits, c.rekey(absent))
-			}
-			c.run(markerLifetime + time.Second)
-			restart := c.draftRestart(c.nodes[0], 8, edits...)
-			c.expect(c.gatherConsents(restart, c.nodes...) == 4, "too few consent")
-			if edits == nil {
-				c.start(3, absent.memory.Clone())
-			}
-			for _, n := range append(c.running(), absent) {
-				c.check(n.Replica.Epochs.Learn(restart))
-			}
-			c.isolate(absent)
-			c.payFinally(others[0])
-			if edits == nil { // Only the hosts' records can show that.
-				c.onceLocked = others[0].locked().Seq
-			}
-			c.wire, c.lose, c.nodes[3] = nil, nil, absent
-			for _, n := range others {
-				c.startEmptied(n.Self, n)
-			}
-			c.expectHalt(c.nodes...)
-		})
-	}
-}
-
 func TestANewcomerThatWaitedOnABackupIsNew(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3)
@@ -111,22 +74,6 @@ func TestANewcomerThatWaitedOnABackupIsNew(t *testing.T) {
 	newcomer.log.Trust, c.nodes[1].dead = chainlog.DiskUnproven, true
 	c.expectProgress()
 	c.expect(newcomer.View().NewKey, "it may not sign")
-}
-
-func TestKnownIssueARestartIsStrandedIfAKeptKeyIsLostBeforeItsFirstBlock(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 5)
-	kept, removed := c.starveMajority()
-	restart := c.draftOrdinary(kept[0], 8, removed...)
-	c.expect(c.gatherConsents(restart, kept...) == len(kept), "too few consent")
-	removed[0].dead, removed[1].dead, kept[2].dead, c.lose = true, true, true, nil
-	for _, n := range c.running() {
-		c.check(n.Replica.Epochs.Learn(restart))
-	}
-	c.attended = true
-	c.expectKnownHalt(kept[0])
-	advice := kept[0].View().Wait.Describe(kept[0].Replica.Network())
-	c.expect(strings.Contains(advice, "cannot go on under its id"), "it advises what cannot be drafted: %s", advice)
 }
 
 // Hosts that have gone back to images would hold and hear the same.

@@ -26,8 +26,8 @@ const finalFreshFor = 950 * time.Millisecond
 type View struct {
 	// Voting says that the validator has caught up since it started.
 	Voting bool
-	// DiskLost is as in chainlog.Trust, and Sure and NewKey as in election.Election.
-	DiskLost, Sure, NewKey bool
+	// DiskLost is as in chainlog.Trust, and NewKey as in election.Election.
+	DiskLost, NewKey bool
 	// DiskStuck says that it cannot vote now all the same, because its disk does not finish its syncs.
 	DiskStuck bool
 	// BacksOff says that it does without sub-blocks, because its link is too thin for them.
@@ -100,7 +100,6 @@ func (c *Core) View() View {
 		view.Progress.Locked = c.log.SyncedLock()
 	}
 	view.RenewsMarker = c.election.Rejoined()
-	view.Sure = c.seat.held && c.election.Sure()
 	view.BacksOff = c.health.Flow.BacksOff()
 	view.Load, view.Queue = c.health.Figures()
 	view.Awaited, _, _ = c.follower.Next()

@@ -2,7 +2,6 @@ package election
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"kestrel/chain"
@@ -40,9 +39,7 @@ type coldStart struct {
 	startedAt time.Duration
 	// ordered is the roll of the last order that we took, from the operator or from a peer.
 	ordered recovery.Roll
-	// consented is the act of a restart to which this process has consented. It stands for the first order of its epoch.
-	consented chain.Hash
-	Freeze    recovery.Freeze
+	Freeze  recovery.Freeze
 	// newKey says that none of our keys had a seat before this process held it.
 	newKey bool
 	// boots sums the boot numbers of the peers that we have heard from, and last changed at metAt.
@@ -52,12 +49,6 @@ type coldStart struct {
 
 // MarkerLifetime is Host.Lifetime for the present epoch.
 func (c *coldStart) MarkerLifetime() time.Duration { return c.host.Lifetime(c.Network) }
-
-// NoteConsent is called when the validator has signed its consent to a restart.
-func (c *coldStart) NoteConsent(act chain.Hash) { c.consented = act }
-
-// OnceLocked returns the latest lock that our record or a read node has shown.
-func (c *coldStart) OnceLocked() uint64 { return c.Report().OnceLocked }
 
 // Report returns what to tell the peers.
 func (c *coldStart) Report() recovery.Report {
@@ -76,18 +67,8 @@ func (c *coldStart) Report() recovery.Report {
 	return report
 }
 
-func (c *coldStart) roll() recovery.Roll { return c.rollOf(c.Network.Voters()) }
-
-func (c *coldStart) openersRoll() recovery.Roll { return c.rollOf(recovery.Openers(c.Network)) }
-
-// covers reports whether an order is for this process and those that we know. One for all goes before one for the openers.
-func (c *coldStart) covers(roll recovery.Roll) bool {
-	all := c.roll()
-	return roll == all || c.ordered != all && roll == c.openersRoll() && slices.Contains(recovery.Openers(c.Network), c.Self)
-}
-
-func (c *coldStart) rollOf(validators []chain.Validator) recovery.Roll {
-	return recovery.NewRoll(c.Network, validators, func(v chain.Validator) uint64 {
+func (c *coldStart) roll() recovery.Roll {
+	return recovery.NewRoll(c.Network, func(v chain.Validator) uint64 {
 		if v == c.Self {
 			return c.Boot
 		}
@@ -99,16 +80,16 @@ func (c *coldStart) rollOf(validators []chain.Validator) recovery.Roll {
 func (e *Election) Resume(order recovery.Order) error {
 	evidence := e.evidence(e.credible()).Where(e.peers.keepsUp)
 	evidence.InTouchFor = e.inTouchFor()
-	if e.ordered == evidence.RollToOrder() && order.Epoch == e.Network.Epoch && evidence.Complete() {
+	if e.ordered == evidence.Roll && order.Epoch == e.Network.Epoch && evidence.Complete() {
 		return nil
 	}
 	if err := evidence.Check(order); err != nil {
 		return err
 	}
 	if order.First {
-		e.takeOrder(evidence.RollToOrder(), 0, e.epochHasRun()) // nobody has a marker yet
+		e.takeOrder(evidence.Roll, 0, e.epochHasRun()) // nobody has a marker yet
 	} else {
-		e.takeOrder(evidence.RollToOrder(), e.MarkerLifetime(), e.epochHasRun())
+		e.takeOrder(evidence.Roll, e.MarkerLifetime(), e.epochHasRun())
 	}
 	return nil
 }
@@ -130,7 +111,7 @@ func (c *coldStart) noteBoots() {
 }
 
 func (c *coldStart) takeOrder(roll recovery.Roll, freeze time.Duration, epochHasRun bool) {
-	c.ordered, c.consented, c.News = roll, chain.Hash{}, true
+	c.ordered, c.News = roll, true
 	c.Freeze.Extend(c.Now, freeze)
 	newcomer := recovery.IsNewcomer(c.Network, c.Self)
 	// The order that begins an epoch has no freeze. Nor has any other, if it is heard late enough.
@@ -158,24 +139,17 @@ func (e *Election) epochHasRun() bool {
 // hearReport takes an order that covers the processes we know, and the freeze that we may have missed or forgotten.
 func (c *coldStart) hearReport(r recovery.Report, epochHasRun func() bool) {
 	freeze := min(r.FrozenFor, c.MarkerLifetime())
-	if r.Ordered != 0 && r.Ordered != c.ordered && c.covers(r.Ordered) {
+	if r.Ordered != 0 && r.Ordered != c.ordered && r.Ordered == c.roll() {
 		c.takeOrder(r.Ordered, freeze, epochHasRun())
 	} else if c.log.Trust != chainlog.DiskRejoined {
 		c.Freeze.Extend(c.Now, freeze)
 	}
 }
 
-// reviewColdStart gives the order that a restart stands for, once all that it keeps are in touch, and has the next commit save the freeze.
-// The restart's epoch cannot have begun before, since that takes an order which every opener holds. So nobody has a marker of it.
-// A validator with a new key is no opener, and the epoch may have run without it.
+// reviewColdStart notes who has started, and has the next commit save the freeze.
 func (e *Election) reviewColdStart() {
 	if !e.Rejoined() { // One that votes begins to count with the order.
 		e.noteBoots()
-	}
-	if e.consented != (chain.Hash{}) && e.consented == e.Network.BegunBy() && slices.Contains(recovery.Openers(e.Network), e.Self) {
-		if evidence := e.evidence(e.credible()); evidence.Complete() && !e.epochHasRun() {
-			e.takeOrder(evidence.RollToOrder(), 0, false)
-		}
 	}
 	e.log.FrozenFor = e.Freeze.Left(e.Now)
 }

@@ -25,8 +25,6 @@ type Order struct {
 	Unchecked bool
 	// Closed says why the genesis may not be begun now, or is empty. The validator sets it.
 	Closed string `json:"-"`
-	// NewKeysNeverRan says that the validators to which a restart of the chain gave new keys have never been started with those.
-	NewKeysNeverRan bool
 	// Settled is how long the validators must have been in touch. The read nodes, which may have locked more, need that time to reach them.
 	Settled time.Duration
 }
@@ -63,8 +61,6 @@ func (e Evidence) Check(order Order) error {
 	case order.Unchecked:
 		return fmt.Errorf("%w: nothing on these hosts can show that they were not restored from backups. Add --at-least with the highest locked.seq "+
 			"that a read node, or your monitoring, has seen. If there is neither, and no disk or host has been restored, give --at-least 0", ErrRefused)
-	case len(wait.NewKeys) > 0 && !order.NewKeysNeverRan: // Old copies of the other disks would not show that the epoch has begun.
-		return errors.New(wait.Describe(e.Network))
 	case e.InTouchFor < order.Settled:
 		return fmt.Errorf("the validators have only just come in touch, and allow the read nodes %v to reach them", order.Settled)
 	}
@@ -83,18 +79,18 @@ func (e Evidence) isOfEpoch(epoch chain.Epoch) bool {
 	return epoch == e.Network.Epoch || epoch > e.Network.Epoch && epoch == e.longestLog().Begins
 }
 
-// A Roll names an epoch and one process of each of some of its validators. It is never 0.
+// A Roll names an epoch and one process of each of its validators. It is never 0.
 type Roll uint64
 
 // NewRoll returns the roll of the processes with these boot numbers.
-func NewRoll(network *chain.Network, validators []chain.Validator, boot func(chain.Validator) uint64) Roll {
+func NewRoll(network *chain.Network, boot func(chain.Validator) uint64) Roll {
 	b := wire.AppendNumbers(nil, uint64(network.Epoch))
-	for _, v := range validators {
+	for _, v := range network.Voters() {
 		b = wire.AppendNumbers(b, boot(v))
 	}
 	sum := sha256.Sum256(b)
 	return Roll(binary.BigEndian.Uint64(sum[:]) | 1)
 }
 
-// Complete reports whether every validator that a cold start needs is a witness.
-func (e Evidence) Complete() bool { return len(e.awaited()) == 0 }
+// Complete reports whether every validator is a witness.
+func (e Evidence) Complete() bool { return len(e.absent()) == 0 }

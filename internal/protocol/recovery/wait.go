@@ -36,8 +36,6 @@ type Wait struct {
 	Missing int
 	// Absent are the validators that are no witnesses: they are not in touch, or not in our epoch and near our round.
 	Absent []chain.Validator
-	// NewKeys are absent too, but an order may do without them, as in Openers.
-	NewKeys []chain.Validator
 	// Stopped and Stuck are those of Absent that are in touch, but have stopped for a restart of the chain, or do not finish their syncs.
 	Stopped, Stuck []chain.Validator
 	// Unsure are the witnesses that cannot show that their disks are current, and Empty those of them whose disks are lost.
@@ -47,8 +45,6 @@ type Wait struct {
 	LongestLog uint64
 	// NoChain says that no witness knows of any block.
 	NoChain bool
-	// Restarting says that no witness knows of a block since a restart of the chain. Until then no other restart can follow.
-	Restarting bool
 }
 
 // Waiting reports whether anything keeps the validator from voting.
@@ -61,7 +57,7 @@ const lossAdvice = "If the validators have been changed since, wait until the pr
 func (w Wait) Describe(network *chain.Network) string {
 	text := w.describeReason(network)
 	if len(w.Stopped) > 0 {
-		text += fmt.Sprintf(". Validators [%s] have stopped for a restart of the chain: submit that again, or cancel it", List(w.Stopped))
+		text += fmt.Sprintf(". Validators [%s] have stopped for a restart of the chain: finish or cancel that under release 0.3.0", List(w.Stopped))
 	}
 	if len(w.Stuck) > 0 {
 		text += fmt.Sprintf(". Validators [%s] are running, but their disks are stuck", List(w.Stuck))
@@ -82,25 +78,15 @@ func (w Wait) describeReason(network *chain.Network) string {
 			network.Members()-len(w.Absent), network.Members(), network.Quorum(), List(w.Absent), lostHost)
 	case w.Because == WitnessesAbsent:
 		return fmt.Sprintf("waiting for validators [%s], which may hold final blocks that nobody in touch remembers: validators [%s] cannot show that their disks are current. "+
-			"Bring them back, or reach the present validators if those have been changed since. %s. If a key is gone too, %s: see 'A key is lost' in docs/recovery.md", List(w.Absent), List(w.Unsure), lostHost, w.adviseOnLostKey())
+			"Bring them back, or reach the present validators if those have been changed since. %s. If a key is gone too, see 'A key is lost' in docs/recovery.md", List(w.Absent), List(w.Unsure), lostHost)
 	case w.Because == DisksLost, w.Because == BlocksLost:
 		return w.describeLoss()
 	case w.Because == ChangeUnderWay:
 		return fmt.Sprintf("the chain stopped during a change of validators. Keep them running for %v, and then run 'kestrel resume --epoch N --at-least SEQ'. Count that change only if you saw it take effect",
 			network.Protocol.Rules().MarkerLifetime)
-	case len(w.NewKeys) > 0:
-		return fmt.Sprintf("waiting for validators [%s], which have new keys since the restart of the chain, and may hold final blocks that nobody in touch remembers. "+
-			"Bring them back. Only if they have never run with those keys, run 'kestrel resume --epoch N --at-least SEQ --new-keys-never-ran' at one validator", List(w.NewKeys))
 	}
 	return fmt.Sprintf("this is a cold start: all validators are in touch, but validators [%s] cannot show that their disks are current. "+
 		"Run 'kestrel resume --epoch N --at-least SEQ' at one validator. Take N from the operators' own record of the last change of validators, and not from a node", List(w.Unsure))
-}
-
-func (w Wait) adviseOnLostKey() string {
-	if w.Restarting {
-		return "the chain cannot go on under its id, since its last restart has no block yet"
-	}
-	return "remove that validator"
 }
 
 func (w Wait) describeLoss() string {

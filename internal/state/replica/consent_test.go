@@ -1,42 +1,43 @@
 package replica_test
 
 import (
-	"strings"
+	"errors"
 	"testing"
 
 	"kestrel/chain"
+	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/state/replica"
 )
 
-// Both locks are in one block, so the validator still holds the base, and no other rule objects.
-func TestAValidatorThatHasLockedMoreConsentsToNoRestart(t *testing.T) {
-	network, node := newNode(replica.Options{})
-	node.LockAt(node.Propose().Header.Seq)
-	request := replica.ConsentRequest{EpochProof: network.OrdinaryRestartProof(node.LatestLock(), 8), DryRun: true}
-	_, err := node.Consent(request, network.ValidatorKeys, replica.Standing{Sure: true})
-	expectError(t, "at the base", err, nil)
-	_, err = node.Consent(request, network.AccountKeys, replica.Standing{Sure: true})
-	expectError(t, "without a validator's key", err, replica.ErrNoConsent)
-
-	node.LockAt(node.Propose().Header.Seq)
-	if _, err := node.Consent(request, network.ValidatorKeys, replica.Standing{Sure: true}); err == nil || !strings.Contains(err.Error(), "has moved on") {
-		t.Errorf("it answers %v", err)
+func TestAConsentInAFolderBindsUntilItsRestartBeginsOrNeverCan(t *testing.T) {
+	for name, free := range map[string]func(*chaintest.Network, *chaintest.Node, *chain.EpochProof){
+		"it begins": func(_ *chaintest.Network, node *chaintest.Node, restart *chain.EpochProof) {
+			expectError(t, "the restart", node.Epochs.Learn(restart), nil)
+		},
+		"the chain locks more": func(network *chaintest.Network, node *chaintest.Node, _ *chain.EpochProof) { grow(network, node, 1) },
+		"it was cancelled": func(_ *chaintest.Network, node *chaintest.Node, restart *chain.EpochProof) {
+			expectError(t, "the row", errors.Join(node.Store.Write(chaintest.ConsentRow(restart, true)), node.Store.Sync()), nil)
+			node.Restart()
+		},
+	} {
+		network, node := newNode(replica.Options{})
+		grow(network, node, 1)
+		restart := network.OrdinaryRestartProof(node.LatestLock(), 8)
+		expectError(t, "the row", errors.Join(node.Store.Write(chaintest.ConsentRow(restart, false)), node.Store.Sync()), nil)
+		for range 2 {
+			node.Restart()
+			expectError(t, "after a start", node.Epochs.Obstacle(), replica.ErrConsented)
+		}
+		free(network, node, restart)
+		expectError(t, name, node.Epochs.Obstacle(), nil)
 	}
 }
 
-func TestARestartsBaseRanksWithTheLogThatItChose(t *testing.T) {
-	network, node := newNode(replica.Options{})
-	grow(network, node, 1)
-	lock := node.LatestLock()
-	proof := network.OrdinaryRestartProof(lock, 8)
-	restart := *proof.Act.Change.(*chain.Restart)
-	restart.Term = (lock.Certificate.Term.Round() + 1).Start()
-	proof.Act = network.Act(0, &restart)
-	next, err := node.Epochs.AfterRestart(proof)
-	if err != nil {
-		t.Fatal(err)
-	}
-	if rank := next.Rank(lock.Certificate); rank.Term != restart.Term {
-		t.Errorf("it ranks in term %d, and the log ended in %d", rank.Term, restart.Term)
+func TestNoRestartFollowsAPartialBlockOfVersionFive(t *testing.T) {
+	for version, want := range map[chain.Protocol]error{4: nil, 5: chain.ErrNoRestarts} {
+		network := chaintest.NewNetworkIn(version, 3, 2, 1000)
+		node := network.NewNode(replica.Options{})
+		grow(network, node, 1)
+		expectError(t, "the restart", node.Epochs.Learn(network.InVersion(version, network.OrdinaryRestartProof(node.LatestLock(), 8))), want)
 	}
 }

@@ -240,3 +240,11 @@ func (r *Writer) LockBase() {
 func (r *Writer) Bequeath(last *Executed, governance *chain.Governance, to io.Writer) (*ledger.Manifest, chain.Closed, error) {
 	return r.ledger.Bequeath(last.layer, governance, to)
 }
+
+// held returns the partial block with this header, if it is in the log and not before the final one, or else nil.
+func (r *Writer) held(h *chain.Header) *Executed {
+	if own := r.At(h.Seq); own != nil && own.Header.Hash == h.Hash {
+		return own
+	}
+	return nil
+}

@@ -17,10 +17,9 @@ var (
 	// ErrAbandoned means that an epoch has begun on another side of a fork.
 	ErrAbandoned = errors.New("this node is on an abandoned branch of the chain")
 	ErrOutdated  = errors.New("this node's program is too old")
-	ErrConsented = errors.New("this validator has consented to a restart of the chain")
 )
 
-// Epochs holds the committees that the node knows of, and its consents to restarts. Their proofs certify
+// Epochs holds the committees that the node knows of, and any consents to restarts. Their proofs certify
 // themselves, so it may know of epochs that its own chain has yet to reach.
 type Epochs struct {
 	*folder
@@ -28,15 +27,13 @@ type Epochs struct {
 	forks  *Forks
 	ending *Ending
 
-	// mu is held to learn, and to change the consents.
+	// mu is held to learn.
 	mu     sync.Mutex
 	latest atomic.Pointer[knownEpochs]
 	// syncedLock is the seq that SyncedLock last returned.
 	syncedLock atomic.Uint64
-	consents   atomic.Pointer[consents]
-	// sureOfConsent says that this process gave the latest consent. An earlier one may be on an old copy of the disk.
-	sureOfConsent atomic.Bool
-	abandoned     abandonment
+	consents   consents
+	abandoned  abandonment
 }
 
 type knownEpochs struct {
@@ -116,7 +113,7 @@ func (ep *Epochs) loadEpochs() error {
 	if err != nil {
 		return err
 	}
-	ep.consents.Store(cmp.Or(given, new(consents)))
+	ep.consents = *cmp.Or(given, new(consents))
 	network, err := ep.genesis.Network.Follow(proofs...)
 	ep.latest.Store(&knownEpochs{network, make(chan struct{})})
 	return ep.damaged(err)
@@ -170,7 +167,7 @@ func (ep *Epochs) adopt(known *knownEpochs, next *chain.Network) error {
 	if err := ep.store.Write(rows); err != nil {
 		return err
 	}
-	if restarts { // no block holds its proof, and its submitter takes our answer for a receipt
+	if restarts { // no block holds its proof
 		if err := ep.store.Sync(); err != nil {
 			return err
 		}
@@ -197,7 +194,17 @@ func (ep *Epochs) checkRestarters(succession []*chain.Act) error {
 	return nil
 }
 
-// SyncedLock is LatestLock, for those who would restart the chain from it. A node shows a lock once a majority
+// wakeWatchers replaces the network with a copy that knows of any successor, so that all who watch it look again. The caller holds epochs.mu.
+func (ep *Epochs) wakeWatchers() {
+	known := ep.latest.Load()
+	ep.latest.Store(&knownEpochs{ep.ending.addTo(known.network), make(chan struct{})})
+	close(known.superseded)
+}
+
+// LogEnd returns the latest partial block that the node holds, whether or not it has locked or shown it.
+func (ep *Epochs) LogEnd() *Executed { return ep.chain.head.Load() }
+
+// SyncedLock is LatestLock, for those who would go on from it in a successor. A node shows a lock once a majority
 // has it on disk, perhaps without this node. If that majority is then lost, ours is the only copy, so it is synced first.
 func (ep *Epochs) SyncedLock() (*chain.Anchor, error) {
 	lock := ep.chain.LatestLock()
@@ -211,7 +218,7 @@ func (ep *Epochs) SyncedLock() (*chain.Anchor, error) {
 	return lock, nil
 }
 
-// Succession returns the acts that lead from the genesis to the operators who may restart the chain.
+// Succession returns the acts that lead from the genesis to the operators in office.
 func (ep *Epochs) Succession() []*chain.Act {
 	return latestSuccession(ep.network(), ep.chain.published.Load().tip(chain.Locked))
 }
@@ -307,10 +314,7 @@ func (ep *Epochs) branchObstacle() error {
 				"Keep its data folder, and see 'A fork' in docs/recovery.md", ErrAbandoned, network.Epoch, network.Base.Seq, network.Base.Hash)
 		}
 	}
-	if epoch := ep.Consented(); epoch != 0 {
-		return fmt.Errorf("%w, and has stopped until epoch %d begins. If the chain is running, it will rejoin by itself. Otherwise submit that restart again, or end it with 'kestrel act cancel'", ErrConsented, epoch)
-	}
-	return nil
+	return ep.consentObstacle()
 }
 
 func (ep *Epochs) outdated() error {

@@ -302,17 +302,7 @@ func TestOnlyItsSubmitterCanUseARestart(t *testing.T) {
 	network, node := newNode(replica.Options{})
 	grow(network, node, 1)
 	restart := network.OrdinaryRestartProof(node.LatestLock(), 8)
-	request := *restart
-	request.Consents = nil
-	request.Request(network.AccountKeys[0], 0)
-	_, err := node.Consent(replica.ConsentRequest{EpochProof: &request}, network.ValidatorKeys[:1], replica.Standing{})
-	expectError(t, "a stranger asks for a consent", err, chain.ErrUnauthorized)
-
-	// A stranger who overhears the submitter's request can gather the consents, but that signature does not cover them.
-	request.Request(chaintest.Submitter, 0)
-	_, err = node.Consent(replica.ConsentRequest{EpochProof: &request, Round: 1000}, network.ValidatorKeys[:1], replica.Standing{})
-	expectError(t, "a stranger raises the round", err, chain.ErrUnauthorized)
-	restart.Submission = request.Submission
+	restart.Submit(network.AccountKeys[0])
 	expectError(t, "a stranger completes it", node.Epochs.Learn(restart), chain.ErrUnauthorized)
 	expectError(t, "the obstacle", node.Epochs.Obstacle(), nil)
 }
@@ -362,8 +352,8 @@ func TestANodeKnowsOfPartialBlocksThatItHoldsAndHasNotShown(t *testing.T) {
 	node.Adopt(end)
 	node.Store.Commit()
 	for _, when := range []string{"as it runs", "after a start"} {
-		if head, _ := node.Epochs.LogEnd(); head.Header.Hash != end.Header.Hash || node.Epochs.RestartEpoch() != 2 {
-			t.Errorf("%s, its log ends at %d, and it lets a restart begin epoch %d", when, head.Header.Seq, node.Epochs.RestartEpoch())
+		if head := node.Epochs.LogEnd(); head.Header.Hash != end.Header.Hash {
+			t.Errorf("%s, its log ends at %d", when, head.Header.Seq)
 		}
 		node.Restart()
 	}

@@ -79,7 +79,7 @@ func (hs *Handovers) TakePath(path *chain.Ancestor) {
 // LeadsTo reports whether the node's chain has the base of an epoch, or is known to be the beginning of one that does.
 // A validator that has lost its seat is given no more blocks, so it may have missed the last of its epoch.
 func (hs *Handovers) LeadsTo(base *chain.Header) bool {
-	if head, _ := hs.chain.Epochs.LogEnd(); hs.chain.seals.HasLocked(base) || head.Header.Hash == base.Hash {
+	if head := hs.chain.Epochs.LogEnd(); hs.chain.seals.HasLocked(base) || head.Header.Hash == base.Hash {
 		return true
 	}
 	lock, _ := hs.lastLock()

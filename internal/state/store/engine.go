@@ -47,7 +47,7 @@ const (
 	Ledgers
 	// Acts says where an act used up a version, by a hash of the subject and the version.
 	Acts
-	// Consent has one row: the restarts of the chain that a validator has consented to, or knows to be withdrawn.
+	// Consent has one row: the restarts of the chain that a validator consented to under an earlier release, or knew to be withdrawn.
 	Consent
 	// Only 0.1.0 wrote the next four: see replica/given_up_locks.go.
 	Rival

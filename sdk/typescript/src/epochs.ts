@@ -115,6 +115,9 @@ function editKeys(reader: ActReader, previous: Committee["keys"]): (Hex | undefi
   return keys;
 }
 
+/** The last version of the protocol whose partial blocks a restart may follow. */
+const LAST_WITH_RESTARTS = 4;
+
 /** Returns the committee that a proof establishes, given a network that ends with the epoch of its base. */
 function nextCommittee(before: Network, proof: EpochProof): Committee {
   const [previous, base, reader] = [before.committee, proof.headers.at(-1)!, new ActReader(proof.act)];
@@ -145,6 +148,7 @@ function nextCommittee(before: Network, proof: EpochProof): Committee {
     verifyAnchor(before, certificate?.votes.length === 0 ? { headers } : proof);
     holds = certificate?.hash === base.hash && after.hash === base.hash && epoch > previous.epoch;
     holds &&= bare && proof.headers.length === 1 && 2 * consents.length > keys.filter(Boolean).length;
+    holds &&= previous.protocol <= LAST_WITH_RESTARTS;
     holds &&= forced || 2 * kept > previous.keys.filter(Boolean).length;
     // Each validator that keeps its key must have consented.
     holds &&= keys.every((key, v) => !key || key !== previous.keys[v] || consents.some(({ voter }) => voter === v));

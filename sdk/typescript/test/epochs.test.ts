@@ -6,16 +6,7 @@ import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 import { Connection } from "../src/connection.js";
-import {
-  type Anchor,
-  Client,
-  type EpochProof,
-  Key,
-  Network,
-  ProofError,
-  followEpochs,
-  verifyReceipt,
-} from "../src/index.js";
+import { Client, type EpochProof, Key, Network, ProofError, followEpochs, verifyReceipt } from "../src/index.js";
 import { LATEST_PROTOCOL } from "../src/network.js";
 import { signRestart } from "./acts.js";
 import { Devnet } from "./devnet.js";
@@ -51,18 +42,6 @@ async function ask<T>(method: string): Promise<T> {
   }
 }
 
-function restartProof(
-  network: Network,
-  base: Anchor,
-  operators: string[],
-  consenting: number,
-  forced = false,
-): EpochProof {
-  const load = (name: string) => Key.fromSeed(readFileSync(keyFile(name), "utf8"));
-  const validators = Array.from({ length: consenting }, (_, voter) => load(`validator-${voter}.key`));
-  return signRestart(network, base, operators.map(load), validators, { forced });
-}
-
 test("a client follows new keys, new operators and a removal from the genesis", async (t) => {
   const client = await Client.connect({ urls: [...devnet.validators, ...devnet.readers] });
   t.after(() => client.close());
@@ -72,7 +51,6 @@ test("a client follows new keys, new operators and a removal from the genesis", 
       level: "final",
     });
   const first = await pay();
-  const second = await pay();
 
   const founders = ["operator-0.key", "operator-1.key", "operator-2.key"];
   decide("rekey", founders, "validators", `--rekey=1=${newKey("validator-1.key.next")}`);
@@ -106,21 +84,9 @@ test("a client follows new keys, new operators and a removal from the genesis", 
     assert.equal(victim.committee.epoch, 0, name);
   }
 
-  // The founders' keys sign a restart from the time when they were in charge.
-  const coup = restartProof(network, first.proof, founders, 4);
-  const [unused, borrowed] = [restartProof(network, first.proof, founders, 3), { ...coup }];
-  borrowed.consents = coup.certificate!.votes;
-  const unsubmitted = { ...coup, submission: unused.submission! };
-  for (const proof of [unused, borrowed, unsubmitted]) assert.throws(() => followEpochs(fresh(), [proof]), ProofError);
-  followEpochs(fresh(), [coup]); // That deceives only one who knows of nothing later.
-  const forcedCoup = restartProof(network, first.proof, founders, 4, true);
-  assert.throws(() => followEpochs(network, [forcedCoup]), /operators who have been replaced/);
-
-  // A later epoch or lock disproves an ordinary restart, but not a forced one.
-  assert.throws(() => followEpochs(network, [coup]), /another branch/);
-  const witness = fresh();
-  verifyReceipt(witness, second, second.proof);
-  assert.throws(() => followEpochs(witness, [coup]), /accepts no loss/);
-  followEpochs(witness, [forcedCoup]);
-  assert.equal(verifyReceipt(witness, first, first.proof), "final");
+  // Until version 5, this would deceive one who knows of nothing later.
+  const load = (name: string) => Key.fromSeed(readFileSync(keyFile(name), "utf8"));
+  const validators = [0, 1, 2, 3].map((voter) => load(`validator-${voter}.key`));
+  const coup = signRestart(network, first.proof, founders.map(load), validators, { protocol: LATEST_PROTOCOL });
+  assert.throws(() => followEpochs(fresh(), [coup]), /did not begin so/);
 });

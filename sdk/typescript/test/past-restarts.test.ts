@@ -4,9 +4,10 @@ import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
 import { bytes32 } from "../src/bytes.js";
 import { followEpochs } from "../src/epochs.js";
-import { Client } from "../src/index.js";
+import { Client, Key, ProofError, verifyReceipt } from "../src/index.js";
 import { type Committee, Network } from "../src/network.js";
 import { climb } from "../src/merkle.js";
+import { signRestart } from "./acts.js";
 import { accepted, as_of, connectWithoutHedging, finalBlock, settled } from "./scripted.js";
 import { payer, purchase, vectors } from "./vectors.js";
 import { Virtual } from "./virtual.js";
@@ -93,4 +94,26 @@ test("a spent rate does not hide the lock that disproves a restart", async (t) =
     (method === "kestrel_balance" && now < 500) || (method === "kestrel_block" && now < 1600);
   const { client, balance } = await besideARestart(t, limits, finalBlock(2 * purchase(0).expiry));
   assert.deepEqual([await balance(), client.network.lastRestart], ["0", undefined]);
+});
+
+test("a past restart needs its consents, and a later epoch or lock disproves it unless it was forced", () => {
+  const fresh = () => new Network(vectors.genesis.genesis);
+  const keys = vectors.keys.validators.map(({ seed }: { seed: string }) => Key.fromSeed(seed));
+  const [first, second] = [settled("locked"), settled("final")];
+  const restart = (validators: Key[], forced = false) =>
+    signRestart(fresh(), first.proof, [Key.fromSeed(vectors.keys.operator.seed)], validators, { forced });
+  const [coup, forcedCoup, unused] = [restart(keys), restart(keys, true), restart(keys.slice(0, -1))];
+  const borrowed = { ...coup, consents: coup.certificate!.votes };
+  const unsubmitted = { ...coup, submission: unused.submission! };
+  for (const proof of [unused, borrowed, unsubmitted]) assert.throws(() => followEpochs(fresh(), [proof]), ProofError);
+  followEpochs(fresh(), [coup]);
+
+  const [changed, witness] = [fresh(), fresh()];
+  followEpochs(changed, [vectors.epochs.change.proof]);
+  assert.throws(() => followEpochs(changed, [forcedCoup]), /operators who have been replaced/);
+  assert.throws(() => followEpochs(changed, [coup]), /another branch/);
+  verifyReceipt(witness, second.receipt, second.proof);
+  assert.throws(() => followEpochs(witness, [coup]), /accepts no loss/);
+  followEpochs(witness, [forcedCoup]);
+  assert.equal(verifyReceipt(witness, first.receipt, first.proof), "locked");
 });
