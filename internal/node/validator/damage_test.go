@@ -65,6 +65,7 @@ func newSpecimens(t *testing.T) (killed, stopped *specimen) {
 		n.move(1)
 		time.Sleep(2 * time.Second)
 		n.stop(0)
+		n.leaveConsent(0, chain.Header{Seq: 1}) // which its locks have voided
 		n.start(0)
 		n.pay(0, 0)
 		n.move(2)
@@ -96,7 +97,7 @@ func voteIn(row []byte) (v vote) {
 
 // A start is what a validator makes of its folders, before it has heard from anybody.
 type start struct {
-	// vote and promises, which are the rows of epochs, are as it found them.
+	// vote and promises, which are the rows of epochs and consents, are as it found them.
 	vote     vote
 	promises map[store.Key][]byte
 	epoch    chain.Epoch
@@ -113,8 +114,10 @@ func (s *specimen) start(dir string) (got start) {
 	d, err := daemon.Open(config.Settings, replica.Options{KeepBodies: true}, func(d *daemon.Daemon) error {
 		row, _ := d.Store.Get(store.Raft, 0)
 		got.vote, got.promises = voteIn(row), map[store.Key][]byte{}
-		for n, last, ok := d.Store.Bounds(store.Epochs); ok && n <= last; n++ {
-			got.promises[store.Key{Table: store.Epochs, N: n}], _ = d.Store.Get(store.Epochs, n)
+		for _, table := range []store.Table{store.Epochs, store.Consent} {
+			for n, last, ok := d.Store.Bounds(table); ok && n <= last; n++ {
+				got.promises[store.Key{Table: table, N: n}], _ = d.Store.Get(table, n)
+			}
 		}
 		return n.load(d)
 	})
@@ -147,7 +150,7 @@ func (s *specimen) try(t *testing.T, file string, harm func(path string) (cure f
 	broken := got.vote.term < s.voted.term || got.vote.lastIndex < s.voted.lastIndex || !reflect.DeepEqual(got.promises, sound.promises)
 	forgot := got.refusal == nil && (broken || got.vote != sound.vote)
 	if broken && got.proven {
-		t.Error("it has lost a vote or an epoch, and vouches for its disk")
+		t.Error("it has lost a vote, an epoch or a consent, and vouches for its disk")
 	}
 	if got.proven && got.epoch < sound.epoch {
 		t.Errorf("it vouches for its disk in epoch %d", got.epoch)
@@ -172,7 +175,7 @@ func TestADamagedValidatorNeverVouchesForWhatItHasForgotten(t *testing.T) {
 	killed, stopped := newSpecimens(t)
 	killed.sound, stopped.sound = killed.start(killed.copy(t)), stopped.start(stopped.copy(t))
 	for name, s := range map[string]*specimen{"killed": killed, "stopped": stopped} {
-		if s.voted = killed.sound.vote; !s.sound.proven || s.sound.epoch != 9 || len(s.sound.promises) < 3 || s.voted.lastIndex == 0 {
+		if s.voted = killed.sound.vote; !s.sound.proven || s.sound.epoch != 2 || len(s.sound.promises) < 3 || s.voted.lastIndex == 0 {
 			t.Fatalf("the sound folder of the %s validator gives %+v", name, s.sound)
 		}
 		for file, contents := range must(disktest.Files(s.dir)) {

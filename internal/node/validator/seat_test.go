@@ -286,13 +286,17 @@ func TestAValidatorWithoutASeatCountsNoPeers(t *testing.T) {
 	})
 }
 
-// consentToRestart starts a validator again, with a consent in its folder as release 0.3.0 left it there.
+// consentToRestart starts a validator again, with a consent to a restart after the end of its log.
 func (n *network) consentToRestart(v int) {
 	var epochs api.Epochs
 	n.check(n.members[v].Call(n.t.Context(), api.MethodEpochs, api.EpochsParams{}, &epochs))
-	base := chain.UnlockedBase(epochs.Log.Header)
 	n.stop(v)
-	s := must(store.Open(n.members[v].dir, n.Genesis.Network.ID))
-	n.check(errors.Join(s.Write(chaintest.ConsentRow(n.OrdinaryRestartProof(&base, 8), false)), s.Close()))
+	n.leaveConsent(v, epochs.Log.Header)
 	n.start(v)
+}
+
+// leaveConsent writes a consent into a stopped validator's folder, as release 0.3.0 did.
+func (n *network) leaveConsent(v int, after chain.Header) {
+	base, s := chain.UnlockedBase(after), must(store.Open(n.members[v].dir, n.Genesis.Network.ID))
+	n.check(errors.Join(s.Write(chaintest.ConsentRow(n.OrdinaryRestartProof(&base, 8), false)), s.Close()))
 }
