@@ -5,7 +5,7 @@ What was left was its cost: three known ways to strand the chain for good, a way
 
 | option | gains | costs |
 |---|---|---|
-| Keep them, and mend the three halts | A network without anchors survives a key that is lost in a power cut. | [Each attempt](limits-of-recovery.md) needed another rule about witnesses. |
+| Keep them, and mend the three halts | A network without anchors survives a key that is lost in a power cut. | More [rules about witnesses](limits-of-recovery.md), for a procedure that anchors make needless. Not tried. |
 | Delete them, and ignore old consents | The least code | Somebody may hold the complete proof. A validator that votes again can make final what that undoes. |
 | Delete them, and refuse a folder with a consent | Little code | A consent that a later lock has voided stays in its row, and the validator's history would be out of reach. |
 | **Delete them, and keep reading consents** | No promise is forgotten. The validator rejoins if the chain runs. | One row's reader stays. Only 0.3.0 can cancel such a restart. |

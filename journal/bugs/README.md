@@ -721,6 +721,7 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [An old till was stopped by another till's request](known-old-till-too-old-for-an-expired-request.md)
 - [A key that could only refund paid anybody any amount](known-refund-key-pays-anybody.md)
 - [A refund built by hand exceeded its payment](known-refunds-exceed-the-payment.md)
+- [A lane took a newcomer for ready on its predecessor's last status](predecessors-status-makes-a-newcomer-ready.md)
 - [One lost disk stranded a restart](known-restart-loses-its-base.md)
 - [A second chain's payment executed in the first](known-second-chains-payment-executes.md)
 - [Verdicts are late while a validator rejoins on slow disks](known-slow-disks-late-verdicts.md)

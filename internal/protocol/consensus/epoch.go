@@ -183,7 +183,8 @@ func (c *Core) refuseChange(act *chain.Act) *api.Error {
 	}
 	readiness, err := change.Readiness(c.Network.Committee, func(v chain.Validator, key chain.PublicKey) bool {
 		p := &c.heard[v]
-		runs := c.health.Peers[v].Live && p.state.CanVote() && p.locked+catchup.RaftReach >= c.log.Locked().Seq
+		seated := c.Network.Until(p.state.Term.Epoch()).Key(v) == c.Network.Key(v) // Otherwise its predecessor sent that status.
+		runs := seated && c.health.Peers[v].Live && p.state.CanVote() && p.locked+catchup.RaftReach >= c.log.Locked().Seq
 		if v == c.Self {
 			runs = !c.log.DiskIsStuck()
 		}

@@ -109,3 +109,16 @@ func TestAKeyThatIsMistypedAnywhereHasAnotherFingerprint(t *testing.T) {
 		}
 	}
 }
+
+func TestTheStatusOfASeatsLastValidatorDoesNotMakeItsNextOneReady(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	n := c.proposerAfter(1)
+	replaced, other := c.others(n)[0], c.others(n)[1]
+	newcomer := chain.Edit{Kind: chain.AddValidator, Validator: replaced.Self, Key: c.NewValidatorKey().Public(), Address: "h:1"}
+	c.expect(c.propose(n, 1, removal(replaced.Self), newcomer) == nil, "the act was refused")
+	c.until("the epoch has a partial block", func() bool { return n.locked().Header.Term.Epoch() == 1 })
+	c.expect(n.health.Peers[replaced.Self].Live, "the last status has grown too old for this test")
+	refusal := c.offer(n, &chain.SetValidators{NewEpoch: chain.NewEpoch{Epoch: 2, Protocol: 1, Edits: []chain.Edit{removal(other.Self)}}, Follows: n.Network.BegunBy()})
+	c.expect(refusal != nil && strings.Contains(refusal.Message, "is not seen to be running"), "the answer is %v", refusal)
+}
