@@ -35,7 +35,10 @@ func (f *indexFlags) openIndex(chainID chain.Hash, trust *caFlags) (*client.Inde
 	if err == nil && f.IndexTokenFile != "" {
 		token, err = keyfile.LoadToken(f.IndexTokenFile)
 	}
-	transport := &http.Transport{DialContext: dial.Context, Proxy: http.ProxyFromEnvironment, TLSClientConfig: config, IdleConnTimeout: time.Minute, MaxIdleConnsPerHost: 2 * statementsAhead}
+	transport := &http.Transport{
+		DialContext: dial.Context, Proxy: http.ProxyFromEnvironment, TLSClientConfig: config, TLSHandshakeTimeout: handshakePatience,
+		IdleConnTimeout: time.Minute, MaxIdleConnsPerHost: 2 * statementsAhead,
+	}
 	return &client.Index{URL: cmp.Or(f.Index, fmt.Sprint("http://127.0.0.1:", indexPort)), ChainID: chainID, Token: token, HTTP: &http.Client{Transport: patientTransport{transport}}}, err
 }
 

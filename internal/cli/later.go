@@ -5,6 +5,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"os"
 	"time"
 
 	"kestrel/api"
@@ -15,6 +16,9 @@ import (
 
 // largestRefusal is many times the largest error of an index.
 const largestRefusal = 64 << 10
+
+// handshakePatience leaves a question time to try the next address of an index whose first is frozen.
+const handshakePatience = 5 * time.Second
 
 // A patientTransport repeats a request while an index, or a proxy before it, says to try later.
 // Once its patience or the request's time would run out, it returns that answer.
@@ -27,7 +31,9 @@ func (t patientTransport) RoundTrip(request *http.Request) (*http.Response, erro
 	}
 	for refusals := 0; ; refusals++ {
 		response, err := t.Transport.RoundTrip(request)
-		if err != nil {
+		if refusals == 0 && request.Method == http.MethodGet && os.IsTimeout(err) && ctx.Err() == nil {
+			continue // The index's name may have another address.
+		} else if err != nil {
 			return nil, err
 		}
 		refusal := retry.ProxyRefusal(response.StatusCode, retry.ParseAfter(response.Header.Get("Retry-After"), time.Now()), response.Status)

@@ -1,12 +1,15 @@
 package cli
 
 import (
+	"context"
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"kestrel/chain"
 )
@@ -45,4 +48,23 @@ func TestCommandsWaitOutAnIndexThatSaysLater(t *testing.T) {
 			t.Errorf("%s made %d calls after %d %s, and not %d", c.command, calls.Load(), c.status, c.body, c.calls)
 		}
 	}
+}
+
+func TestACommandDialsAgainAfterASilentHandshake(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		index, err := new(indexFlags).openIndex(chain.Hash{}, new(caFlags))
+		if err != nil {
+			t.Fatal(err)
+		}
+		var dials atomic.Int32
+		index.URL, index.HTTP.Transport.(patientTransport).Proxy = "https://index.test", nil
+		index.HTTP.Transport.(patientTransport).DialContext = func(context.Context, string, string) (net.Conn, error) {
+			dials.Add(1)
+			ours, _ := net.Pipe()
+			return ours, nil
+		}
+		if _, err := index.Status(t.Context()); err == nil || dials.Load() != 2 {
+			t.Errorf("got %v after %d dials", err, dials.Load())
+		}
+	})
 }

@@ -9,8 +9,10 @@
 **Fix.** If a new connection to one of several addresses brings no byte within a second, or before it is closed, the next one begins at the following address. The SDK moves on when a WebSocket does not open.
 Subscribers and commands then went on after 2 to 6 s, and the webhook after 18.
 
+A command that asks an index, and an empty archive that lists its bucket, exit after one failure. So they give a TLS handshake only 5 and 15 s, and then dial again.
+
 **Not chosen.** Taking the addresses in turn needs no wrapper, but sends half of all new connections to the frozen server. Repeating a slow query at the next address would double the load on an index that is merely busy.
 
-**What remains.** The call that meets the frozen server still waits out its timeout: 15 s for a webhook, and a minute for a bucket. So a command that asks an index once fails. The SDK reaches an index through `fetch`, which chooses its own address.
+**What remains.** The call that meets the frozen server still waits out its timeout: 15 s for a webhook, and a minute for a bucket. Without TLS there is no handshake to time, so those two programs still fail. The SDK reaches an index through `fetch`, which chooses its own address.
 
 **Tests.** `trial_test.go` in internal/dial, and the SDK's `lookup.test.ts`.

@@ -27,6 +27,9 @@ import (
 // silencePatience is how long a connection may carry nothing.
 const silencePatience = time.Minute
 
+// handshakePatience leaves a call time to try the next address of a store whose first is frozen.
+const handshakePatience = silencePatience / 4
+
 // Config says where a bucket is. Only the URL is required.
 type Config struct {
 	// URL is https://HOST/BUCKET, or that with a folder after it.
@@ -81,7 +84,7 @@ func newTransport(config Config) *http.Transport {
 	}
 	return &http.Transport{
 		Proxy: http.ProxyFromEnvironment, TLSClientConfig: config.TLS, DisableCompression: true,
-		MaxIdleConnsPerHost: 64, IdleConnTimeout: silencePatience / 2,
+		TLSHandshakeTimeout: handshakePatience, MaxIdleConnsPerHost: 64, IdleConnTimeout: silencePatience / 2,
 		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
 			conn, err := connect(ctx, network, address)
 			if err != nil {

@@ -265,3 +265,20 @@ func TestAnAnswerThatBreaksOffOrIsOfAnotherRangeIsNoLoss(t *testing.T) {
 		})
 	}
 }
+
+func TestASilentHandshakeIsSoonTriedAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var dials atomic.Int32
+		b := open(t, s3.Config{URL: "https://store.test/bucket", Region: "here", CredentialsFile: save(t, keys("ours")), Dial: func(context.Context, string, string) (net.Conn, error) {
+			dials.Add(1)
+			ours, _ := net.Pipe()
+			return ours, nil
+		}})
+		ctx, cancel := context.WithTimeout(t.Context(), 45*time.Second) // An archive that starts waits for a minute.
+		defer cancel()
+		if err := b.Delete(ctx, "a"); err == nil || dials.Load() < 2 {
+			t.Errorf("got %v after %d dials", err, dials.Load())
+		}
+		time.Sleep(time.Hour)
+	})
+}
