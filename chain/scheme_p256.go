@@ -69,7 +69,12 @@ func (a *Assertion) Endorsement(key P256Key, challenge Hash) (Endorsement, error
 
 // Endorse completes what [Purchase.Unsigned] returned. One endorsement serves every lane and nonce.
 func (p *Payment) Endorse(e Endorsement, sendKey PrivateKey) {
-	p.Key, p.Signature, p.credential = sendKey.Public(), sendKey.Sign(p.Digest()), e.credential()
+	p.SetEndorsement(e, sendKey.Public(), sendKey.Sign(p.Digest()))
+}
+
+// SetEndorsement is Endorse with a signature of the payment's Digest that the send key has made elsewhere.
+func (p *Payment) SetEndorsement(e Endorsement, sendKey PublicKey, signature Signature) {
+	p.Key, p.Signature, p.credential = sendKey, signature, e.credential()
 	p.nameSigner(e.Key.Address())
 }
 

@@ -13,6 +13,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"kestrel/chain"
@@ -66,6 +67,7 @@ type run struct {
 	// stormServed is how long the tills of the storm took.
 	stormServed *load.Percentiles
 	sealLag     *SealLag
+	loadCPU     time.Duration
 	hosts       []HostTime
 	// ethereumAccounts is how many accounts pay the transfers.
 	ethereumAccounts int
@@ -272,6 +274,7 @@ func (r *run) offer(ctx context.Context) (usage map[string]devnet.Usage, err err
 			r.hosts = []HostTime{*host}
 		}
 	})
+	active.Go(func() { r.loadCPU = meterSelf(ctx, r.start, r.schedule.Duration) })
 	active.Go(func() { r.sealLag = timeSeals(ctx, r.network.Readers, r.start, r.schedule.Duration) })
 	r.load.Offer(ctx)
 	active.Wait()
@@ -301,6 +304,18 @@ func Meter(ctx context.Context, nodes []*devnet.Node, start time.Time, duration 
 		usage[node.Name] = after
 	}
 	return usage
+}
+
+// meterSelf is Meter for this process.
+func meterSelf(ctx context.Context, start time.Time, duration time.Duration) time.Duration {
+	usedAt := func(at time.Time) time.Duration {
+		wait.Until(ctx, at)
+		var usage syscall.Rusage
+		_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for other arguments.
+		return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	}
+	before := usedAt(start)
+	return usedAt(start.Add(duration)) - before
 }
 
 func (r *run) say(at time.Time, format string, args ...any) {

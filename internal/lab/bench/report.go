@@ -22,6 +22,8 @@ type Report struct {
 	// CPU is the mean for one node, and Memory the largest.
 	CPU    ByRole `json:"cpu_us_per_payment"`
 	Memory ByRole `json:"peak_rss_mib"`
+	// LoadCPU is what the load itself took between its start and its end. A run on separate hosts has none.
+	LoadCPU float64 `json:"load_cpu_us_per_payment,omitzero"`
 	// Waits is set if any sampled purchase reached its shop.
 	Waits *waittrace.Report `json:"waits,omitempty"`
 	// Hosts is empty where the system does not count stolen time.
@@ -96,6 +98,7 @@ func (r *run) report(results *load.Results, usage map[string]devnet.Usage) *Repo
 	payments := report.Paid + report.Declined
 	report.CPU.Validator, report.Memory.Validator = cost(r.network.Validators, usage, payments)
 	report.CPU.Reader, report.Memory.Reader = cost(r.network.Readers, usage, payments)
+	report.LoadCPU = math.Round(10*float64(r.loadCPU.Microseconds())/float64(max(payments, 1))) / 10
 	for i := range r.injections {
 		report.Faults[i] = r.injections[i].report(r.start, results, targeted)
 		if f := &report.Faults[i]; f.RecoversWithin != 0 && *f.Recovery > load.InMillis(time.Duration(f.RecoversWithin)) {
@@ -155,6 +158,9 @@ func (r *Report) String() string {
 	}
 	fmt.Fprintf(&text, "a validator: %.1f µs of CPU a payment, at most %.0f MiB\n", r.CPU.Validator, r.Memory.Validator)
 	fmt.Fprintf(&text, "a read node: %.1f µs of CPU a payment, at most %.0f MiB\n", r.CPU.Reader, r.Memory.Reader)
+	if r.LoadCPU > 0 {
+		fmt.Fprintf(&text, "the load: %.1f µs of CPU a payment, without what it signed before the start\n", r.LoadCPU)
+	}
 	if fmt.Fprintf(&text, "seed %d", r.Seed); r.Startup > 0 {
 		fmt.Fprintf(&text, "; %.1f s from the command to the load", float64(r.Startup)/1000)
 	}

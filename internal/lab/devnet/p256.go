@@ -15,11 +15,17 @@ func (m KeyMix) UsesP256(index int) bool { return index >= 100 && index%100 < in
 
 // P256Key is like AccountKey, for the accounts of a KeyMix.
 func P256Key(index int) (*ecdsa.PrivateKey, chain.P256Key) {
-	secret := deriveSecret("P-256 account", index)
-	secret[0] &= 0x7f // It is then below the curve's order, so neither call fails.
+	secret := P256Secret(index) // With it, neither call fails.
 	key, _ := ecdsa.ParseRawPrivateKey(elliptic.P256(), secret[:])
 	public, _ := chain.NewP256Key(&key.PublicKey)
 	return key, public
+}
+
+// P256Secret returns that key's secret, which is below the curve's order.
+func P256Secret(index int) [32]byte {
+	secret := deriveSecret("P-256 account", index)
+	secret[0] &= 0x7f
+	return secret
 }
 
 // Address returns an account's address.

@@ -18,7 +18,8 @@ func BenchmarkExecutingRetail(b *testing.B) {
 	const duration, warmUp = 8 * time.Second, 40
 	shape := Shape{Validators: 40, Accounts: 1_000_000, Balance: 1000 * chain.Unit, Usage: scenario.AccountUsage{Openings: 12_000}}
 	committee := &chain.Committee{Protocol: chain.LatestProtocol}
-	l := &Load{config: Config{Balance: shape.Balance}, network: &chain.Network{Committee: committee}, quick: newQuickSigner(shape.Accounts)}
+	l := &Load{config: Config{Balance: shape.Balance}, network: &chain.Network{Committee: committee}}
+	l.makeSigners(shape.Accounts)
 	l.start.Store(new(time.Now()))
 	opening, first := l.openingOf(b, shape), chain.SlotAt(l.chainTime(0))
 	l.config.Schedule = Mix(1, 100_000, duration, shape).WithBusyShop(0.3).WithRetail(1, shape)
@@ -74,7 +75,7 @@ func (l *Load) partialsOf(schedule Schedule) [][]chain.Receipt {
 		for _, row := range rows[i] {
 			r := chain.Receipt{Purchase: cmp.Or(refunds[row.Number], l.terms(&row.Order)), Lane: row.Validator}
 			if r.Payer = l.address(row.Payer); row.ByAddedKey {
-				r.Signer = addedKey(row.Payer).Account()
+				r.Signer = l.added.publicKey(row.Payer).Address()
 			}
 			partials[i] = append(partials[i], r)
 		}

@@ -83,15 +83,17 @@ type Config struct {
 // A Load is one host's wallets and shops. Its life is Prepare, Offer, Drain, Stop,
 // on one host RecordChain, and Close.
 type Load struct {
-	config      Config
-	network     *chain.Network
-	sites       *geo.Map
-	survey      survey
-	keys        keyring
-	quick       quickSigner
-	unconfirmed unconfirmedKeys
-	desks       refundDesks
-	history     *history.Writer
+	config  Config
+	network *chain.Network
+	sites   *geo.Map
+	survey  survey
+	keys    keyring
+	// quick signs with the accounts' first keys, added with those that they add, and cards with P-256.
+	quick, added quickSigner
+	cards        quickCard
+	unconfirmed  unconfirmedKeys
+	desks        refundDesks
+	history      *history.Writer
 	// start is far off until the shops are open.
 	start   atomic.Pointer[time.Time]
 	created time.Time
@@ -185,9 +187,11 @@ func Prepare(ctx context.Context, config Config) (*Load, error) {
 	l := &Load{
 		config: config, network: config.Network, sites: config.sites(), chainAhead: chainAhead, created: time.Now(), book: newBook(), keys: make(keyring, keptKeys),
 		survey:  config.Schedule.survey(Shape{Accounts: config.FundedAccounts(), Balance: config.Balance}),
-		history: history.NewWriter(config.History, run), quick: newQuickSigner(config.FundedAccounts()),
-		tally: tally{results: NewResults()}, tappers: newTappers(), talkers: newCrew(ctx), connections: newCrew(ctx),
+		history: history.NewWriter(config.History, run),
+		tally:   tally{results: NewResults()}, tappers: newTappers(), talkers: newCrew(ctx), connections: newCrew(ctx),
 	}
+	l.makeSigners(max(config.FundedAccounts(), len(l.survey.keys)))
+	l.deriveKeys(ctx)
 	l.start.Store(new(time.Now().Add(24 * time.Hour)))
 	l.desks.capped.Store(l.network.Protocol.Rules().CapsRefunds)
 	l.layOut()

@@ -58,6 +58,9 @@ type node struct {
 	// heardAt is when it last answered about a payment or showed an event.
 	heardAt atomic.Pointer[time.Time]
 
+	// clearUntil is a time of the schedule until which its connections are taken not to be backed up.
+	clearUntil atomic.Int64
+
 	// far holds the same node as the clients at other sites reach it, by site, if their distance is emulated.
 	far []*node
 	// Those have near, which is the node as seen from its own site, and dialer.
@@ -228,6 +231,18 @@ func (n *node) backedUp() bool {
 		}
 	}
 	return false
+}
+
+// backedUpLately is like backedUp, but a no holds for a millisecond. Asking each connection about every send took a tenth of the load's time.
+func (n *node) backedUpLately(now time.Duration) bool {
+	if now < time.Duration(n.clearUntil.Load()) {
+		return false
+	}
+	backedUp := n.backedUp()
+	if !backedUp {
+		n.clearUntil.Store(int64(now + time.Millisecond))
+	}
+	return backedUp
 }
 
 // takesMore reports whether a validator shows no sign of being full, so that other validators' wallets may turn to it.

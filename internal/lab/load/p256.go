@@ -1,9 +1,6 @@
 package load
 
 import (
-	"fmt"
-	"math/rand/v2"
-
 	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/internal/lab/devnet"
@@ -15,7 +12,7 @@ func (l *Load) usesP256(account uint32) bool {
 
 func (l *Load) address(account uint32) chain.Address {
 	if l.usesP256(account) {
-		return l.config.KeyMix.Address(int(account))
+		return l.cards.publicKey(account).Address()
 	}
 	return l.quick.publicKey(account).Address()
 }
@@ -28,14 +25,4 @@ func (l *Load) signer(account uint32) client.Signer {
 	key, _ := devnet.P256Key(int(account))
 	signer, _ := client.NewSigner(key) // It takes every P-256 key.
 	return signer
-}
-
-func (l *Load) signWithP256(account uint32, terms chain.Purchase, lane chain.Validator) chain.Payment {
-	signer := l.signer(account)
-	terms.Payer = signer.Account()
-	payment := terms.Unsigned(l.network.ID, lane, rand.Uint64())
-	if err := signer.SignPayment(&payment); err != nil {
-		panic(fmt.Sprintf("load: signing with P-256: %v", err))
-	}
-	return payment
 }

@@ -1,8 +1,10 @@
 package load
 
 import (
+	"crypto/sha256"
 	"crypto/sha512"
 	"encoding/binary"
+	"strconv"
 	"sync/atomic"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
@@ -19,6 +21,8 @@ const keptPublicKeys = 1 << 24
 // It remembers the public keys, and uses each of 65,536 nonces again and again. That gives the keys away, but a devnet's
 // are no secret. A node has the same work with these signatures as with any others.
 type quickSigner struct {
+	// family names its keys. It is empty for the accounts' first ones.
+	family     string
 	publicKeys memo[chain.PublicKey]
 	nonces     memo[signingNonce]
 }
@@ -29,11 +33,23 @@ type signingNonce struct {
 }
 
 func newQuickSigner(accounts int) quickSigner {
-	return quickSigner{make(memo[chain.PublicKey], min(accounts, keptPublicKeys)), make(memo[signingNonce], 1<<16)}
+	return quickSigner{"", make(memo[chain.PublicKey], min(accounts, keptPublicKeys)), make(memo[signingNonce], 1<<16)}
+}
+
+// withKeys returns a signer with the same nonces, and another family of keys.
+func (s *quickSigner) withKeys(family string, keys int) quickSigner {
+	return quickSigner{family, make(memo[chain.PublicKey], min(keys, keptPublicKeys)), s.nonces}
+}
+
+func (s *quickSigner) seed(account int) [32]byte {
+	if s.family == "" {
+		return devnet.AccountSeed(account)
+	}
+	return sha256.Sum256(strconv.AppendInt(append(make([]byte, 0, 32), s.family...), int64(account), 10))
 }
 
 func (s *quickSigner) publicKey(account uint32) chain.PublicKey {
-	return s.publicKeys.get(int(account), func(i int) chain.PublicKey { return devnet.AccountKey(i).Public() })
+	return s.publicKeys.get(int(account), func(i int) chain.PublicKey { return chain.NewKey(s.seed(i)).Public() })
 }
 
 // sign is like [chain.Purchase.Sign].
@@ -47,7 +63,7 @@ func (s *quickSigner) sign(terms chain.Purchase, chainID chain.Hash, lane chain.
 
 // signature follows RFC 8032, section 5.1.6, but for the choice of the nonce.
 func (s *quickSigner) signature(account uint32, key chain.PublicKey, digest chain.Hash) (signature chain.Signature) {
-	nonce, seed := s.nonces.get(int(binary.BigEndian.Uint16(digest[:])), newSigningNonce), devnet.AccountSeed(int(account))
+	nonce, seed := s.nonces.get(int(binary.BigEndian.Uint16(digest[:])), newSigningNonce), s.seed(int(account))
 	secret := sha512.Sum512(seed[:])
 	secret[0], secret[31] = secret[0]&0xf8, secret[31]&0x7f|0x40
 	clear(secret[32:])
@@ -75,15 +91,19 @@ type memo[T any] []struct {
 	value T
 }
 
+// The states of a memo's entry.
+const memoEmpty, memoFilling, memoFull = 0, 1, 2
+
+func (m memo[T]) has(i int) bool { return i < len(m) && m[i].state.Load() == memoFull }
+
 func (m memo[T]) get(i int, compute func(int) T) T {
-	const empty, filling, full = 0, 1, 2
-	if i < len(m) && m[i].state.Load() == full {
+	if m.has(i) {
 		return m[i].value
 	}
 	value := compute(i)
-	if i < len(m) && m[i].state.CompareAndSwap(empty, filling) {
+	if i < len(m) && m[i].state.CompareAndSwap(memoEmpty, memoFilling) {
 		m[i].value = value
-		m[i].state.Store(full)
+		m[i].state.Store(memoFull)
 	}
 	return value
 }

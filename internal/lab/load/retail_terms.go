@@ -1,7 +1,6 @@
 package load
 
 import (
-	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -41,7 +40,7 @@ func (l *Load) retailTerms(order *Order, plain chain.Purchase) (terms chain.Purc
 	case NewKeyOrder:
 		plain.Payer, plain.Amount = plain.Payee, 0
 		grant := chain.Grant{Rights: chain.MayPay, Budget: l.config.Balance, Period: budgetSeconds}
-		terms, err = plain.WithKeyChange(chain.KeyChange{Action: chain.AuthorizeKey, Key: addedKey(order.Payer).Account(), Grant: grant})
+		terms, err = plain.WithKeyChange(chain.KeyChange{Action: chain.AuthorizeKey, Key: l.added.publicKey(order.Payer).Address(), Grant: grant})
 	}
 	if err != nil {
 		panic(fmt.Sprintf("load: the terms of %+v: %v", *order, err))
@@ -74,15 +73,12 @@ func (l *Load) originOf(order *Order) chain.Purchase {
 	return terms
 }
 
-func addedKey(account uint32) chain.PrivateKey {
-	return chain.NewKey(sha256.Sum256(fmt.Append(nil, "added key ", account)))
-}
-
 func (l *Load) signByAddedKey(order *Order, lane chain.Validator) chain.Payment {
 	terms := l.terms(order)
 	terms.Payer = l.address(order.Payer)
 	payment := terms.Unsigned(l.network.ID, lane, rand.Uint64())
-	_ = addedKey(order.Payer).SignPayment(&payment) // A key in memory cannot fail.
+	key := l.added.publicKey(order.Payer)
+	payment.SetSignature(key, l.added.signature(order.Payer, key, payment.Digest()))
 	return payment
 }
 

@@ -13,6 +13,7 @@ func TestTheRetailMixHasItsSharesAndEachSequelNamesItsOrigin(t *testing.T) {
 	const rate, steady = 500, 5 * time.Second
 	shape := Shape{Validators: 4, Accounts: 2000, Balance: 1000 * chain.Unit}
 	l := &Load{config: Config{Balance: shape.Balance}, network: new(chain.Network), keys: make(keyring, 2*shape.Accounts)}
+	l.makeSigners(2 * shape.Accounts)
 	l.start.Store(new(time.Now()))
 	l.desks.capped.Store(true)
 	counts, sent := map[string]float64{}, map[chain.ID]chain.Receipt{}

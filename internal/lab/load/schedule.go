@@ -71,6 +71,22 @@ type survey struct {
 	overdrawn []bool
 	// refunds counts each account's.
 	refunds map[uint32]int
+	// keys says which of each account's keys the rows need. It goes on past the opening accounts, to those that the rows open.
+	keys []keySet
+}
+
+type keySet uint8
+
+const (
+	firstKey keySet = 1 << iota
+	addedKey
+)
+
+func (s *survey) need(account uint32, keys keySet) {
+	// An index far beyond the others, as a trace may have, is not worth the memory.
+	if int(account) < min(len(s.overdrawn)+s.rows, keptPublicKeys) {
+		*element(&s.keys, int(account)) |= keys
+	}
 }
 
 func (s Schedule) survey(shape Shape) survey {
@@ -79,6 +95,12 @@ func (s Schedule) survey(shape Shape) survey {
 	for row := range s.Rows {
 		if result.rows++; row.Kind == RefundOrder {
 			result.refunds[row.Payer]++
+		}
+		result.need(row.Payee, firstKey)
+		if row.ByAddedKey || row.Kind == NewKeyOrder {
+			result.need(row.Payer, firstKey|addedKey)
+		} else if !row.Transfer {
+			result.need(row.Payer, firstKey)
 		}
 		if row.Again || row.Transfer || !row.spends() || int(row.Payer) >= shape.Accounts {
 			continue

@@ -13,6 +13,7 @@ import (
 
 	"kestrel/chain"
 	"kestrel/internal/lab/devnet"
+	"kestrel/internal/node/parallel"
 	"kestrel/internal/wait"
 )
 
@@ -63,6 +64,28 @@ func (k keyring) key(account uint32) chain.PrivateKey {
 	return *key
 }
 
+// makeSigners has room for the public keys of so many accounts.
+func (l *Load) makeSigners(accounts int) {
+	l.quick = newQuickSigner(accounts)
+	if l.added = l.quick.withKeys("added key ", accounts); l.config.KeyMix > 0 {
+		l.cards = newQuickCard(accounts, l.quick)
+	}
+}
+
+// deriveKeys finds the public keys that the schedule needs. Each costs more than all else that the load does
+// for a payment, so a load of millions of different payers would fall behind if it derived them on its way.
+func (l *Load) deriveKeys(ctx context.Context) {
+	parallel.For(len(l.survey.keys), func(account int) {
+		needs := l.survey.keys[account]
+		if needs&firstKey != 0 && ctx.Err() == nil {
+			l.address(uint32(account))
+		}
+		if needs&addedKey != 0 && ctx.Err() == nil {
+			l.added.publicKey(uint32(account))
+		}
+	})
+}
+
 func (l *Load) terms(order *Order) chain.Purchase {
 	// Every send of an order needs the same salt, and like a wallet's it should not compress.
 	number := strconv.FormatUint(order.Number, 10)
@@ -97,7 +120,7 @@ func (l *Load) signTerms(order *Order, lane chain.Validator) chain.Payment {
 		return l.signByAddedKey(order, lane)
 	}
 	if l.usesP256(order.Payer) {
-		return l.signWithP256(order.Payer, l.terms(order), lane)
+		return l.cards.sign(l.terms(order), l.network.ID, lane, rand.Uint64(), order.Payer)
 	}
 	return l.quick.sign(l.terms(order), l.network.ID, lane, rand.Uint64(), order.Payer)
 }

@@ -79,7 +79,7 @@ func (n *node) publish() {
 // traceStep notes the partial blocks that a turn of the loop has added.
 func (n *node) traceStep(before *consensus.View, took time.Duration) {
 	after := n.currentView()
-	followed := after.Head - min(uint64(after.Counts.Proposed-before.Counts.Proposed), after.Head)
+	followed := after.Head - min(after.Counts.Proposed-before.Counts.Proposed, after.Head)
 	n.Trace.NoteUpTo(monitor.Followed, before.Head, followed, took)
 	n.Trace.NoteUpTo(monitor.Proposed, followed, after.Head, took)
 }
