@@ -181,6 +181,7 @@ Bugs have [a journal of their own](bugs/README.md).
 | [cheaper-load](cheaper-load.md) | Cards and added keys sign without a curve, keys are derived before the start, and what still keeps the load above 12 µs. |
 | [trace-of-waits](trace-of-waits.md) | Where payments wait, from notes about sub-blocks and partial blocks alone. |
 | [stalls-and-many-faults](stalls-and-many-faults.md) | The fault `stall`, and an index of faults for the check. |
+| [paced-replay](paced-replay.md) | One validator's stages under the recorded sub-blocks of 40 lanes, at their pace. |
 | [lost-purchases](lost-purchases.md) | The purchases that ended unanswered or dropped were lost by the load generators, and not by the nodes. |
 | [hedging](hedging.md) | Clients that hedge, and leave silent nodes early. |
 | [first-tap](first-tap.md) | A node answers a new client's first calls before they arrive, and a payment can go with the upgrade. |

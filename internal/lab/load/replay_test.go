@@ -1,0 +1,349 @@
+package load
+
+import (
+	"cmp"
+	"context"
+	"flag"
+	"fmt"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"kestrel/chain"
+	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/lab/scenario"
+	"kestrel/internal/node/heap"
+	"kestrel/internal/node/parallel"
+	"kestrel/internal/protocol/lane"
+	"kestrel/internal/state/genesis"
+	"kestrel/internal/state/replica"
+	"kestrel/internal/state/store"
+	"kestrel/internal/wait"
+)
+
+var (
+	replayRate     = flag.Float64("replay.rate", 400_000, "payments a second")
+	replayDuration = flag.Duration("replay.duration", 8*time.Second, "of the recording, of which the second half is measured")
+	replayAccounts = flag.Int("replay.accounts", 3_000_000, "opening accounts")
+	replayRetail   = flag.Bool("replay.retail", false, "the retail mix, with a busy shop and new accounts")
+	replayReserve  = flag.Uint64("replay.reserve", 0, "MiB of memory to reserve")
+)
+
+// BenchmarkReplay plays the sub-blocks of 40 lanes to one validator's stages, each at its time. docs/testing.md says what it leaves out.
+func BenchmarkReplay(b *testing.B) {
+	recording := record(b, *replayRate, *replayDuration, *replayAccounts, *replayRetail)
+	if *replayReserve > 0 {
+		<-heap.Reserve(b.Context(), *replayReserve*heap.MiB)
+	}
+	for b.Loop() {
+		r := recording.play(b)
+		for name, waits := range map[string]*Waits{"checked": &r.checked, "executed": &r.executed, "synced": &r.synced} {
+			b.ReportMetric(float64(waits.Quantile(0.5)), name+"-p50-ms")
+			b.ReportMetric(float64(waits.Quantile(0.99)), name+"-p99-ms")
+		}
+		b.ReportMetric(r.cpu.Seconds()*1e6/float64(r.measured), "cpu-µs/payment")
+		b.ReportMetric(100*r.loopBusy.Seconds()/r.lasted.Seconds(), "loop-busy-%")
+		b.ReportMetric(float64(r.measured)/r.lasted.Seconds(), "payments/s")
+		b.ReportMetric(100*float64(r.paid)/float64(r.payments), "paid-%")
+	}
+}
+
+func TestAReplayExecutesEveryRecordedPaymentAndKeepsTheirPace(t *testing.T) {
+	recording := record(t, 2000, 1500*time.Millisecond, 5000, true)
+	began := time.Now()
+	r := recording.play(t)
+	if r.payments != recording.payments || r.paid < r.payments*8/10 || r.measured == 0 || r.Locked().Header.Block < 2 || time.Since(began) < recording.duration {
+		t.Errorf("of %d payments it executed %d, paid %d and measured %d, up to block %d, in %v", recording.payments, r.payments, r.paid, r.measured, r.Locked().Header.Block, time.Since(began))
+	}
+}
+
+const (
+	replayLanes = 40
+	// replayBatch is about how many signatures a validator checks at once under load.
+	replayBatch = 512
+	// lockLag is how many partial blocks the lock is behind, so that execution meets as many layers as in a network.
+	lockLag = 3
+)
+
+// A recording is the signed sub-blocks of all lanes, in the order of their cuts.
+type recording struct {
+	network  *chaintest.Network
+	duration time.Duration
+	subs     []recordedSub
+	payments int
+}
+
+type recordedSub struct {
+	at      time.Duration
+	encoded []byte
+	size    int
+}
+
+func record(t testing.TB, rate float64, duration time.Duration, accounts int, retail bool) *recording {
+	shape := Shape{Validators: replayLanes, Accounts: accounts, Balance: 1000 * chain.Unit}
+	if retail {
+		shape.Usage = scenario.AccountUsage{Openings: min(12_000, rate/10)}
+	}
+	schedule := Mix(1, rate, duration, shape)
+	if retail {
+		schedule = schedule.WithBusyShop(0.3).WithRetail(1, shape)
+	}
+	l := &Load{config: Config{Balance: shape.Balance, Schedule: schedule}, survey: schedule.survey(shape)}
+	l.start.Store(new(time.Unix(1_800_000_000, 0)))
+	l.makeSigners(max(accounts, len(l.survey.keys)))
+	network, opening := chaintest.NewNetworkIn(chain.LatestProtocol, replayLanes, 0, chain.SlotAt(l.chainTime(0))), make([]chain.Account, accounts)
+	parallel.For(accounts, func(i int) { opening[i] = chain.Account{Address: l.address(uint32(i)), Balance: shape.Balance} })
+	var err error
+	if network.Genesis, err = genesis.Build(network.Network.Genesis, opening); err != nil {
+		t.Fatal(err)
+	}
+	l.network = network.Network
+	l.desks.capped.Store(true)
+
+	cuts := cutLanes(schedule)
+	r := &recording{network: network, duration: duration, subs: make([]recordedSub, len(cuts))}
+	parallel.For(len(cuts), func(i int) {
+		rows := cuts[i].rows
+		sub := &chain.SubBlock{Chain: l.network.ID, Lane: rows[0].Validator, Payments: make([]chain.Payment, len(rows))}
+		for j := range rows {
+			sub.Payments[j] = l.sign(&rows[j].Order, sub.Lane)
+		}
+		sub.Sign(network.ValidatorKeys[sub.Lane])
+		r.subs[i] = recordedSub{cuts[i].at, sub.Encoded(), len(rows)}
+	})
+	for _, sub := range r.subs {
+		r.payments += sub.size
+	}
+	return r
+}
+
+type laneCut struct {
+	at   time.Duration
+	rows []Row
+}
+
+// cutLanes cuts about as a busy lane does: at 192 payments, or when the first has waited for 30 ms.
+func cutLanes(schedule Schedule) (cuts []laneCut) {
+	const full, linger = 192, 30 * time.Millisecond
+	var open [replayLanes]laneCut
+	for row := range schedule.Rows {
+		cut := &open[row.Validator]
+		if cut.rows != nil && cut.at <= row.At {
+			cuts, *cut = append(cuts, *cut), laneCut{}
+		}
+		if cut.rows = append(cut.rows, row); len(cut.rows) == 1 {
+			cut.at = row.At + linger
+		} else if len(cut.rows) == full {
+			cut.at = row.At
+		}
+	}
+	cuts = append(cuts, slices.DeleteFunc(open[:], func(cut laneCut) bool { return cut.rows == nil })...)
+	slices.SortStableFunc(cuts, func(a, b laneCut) int { return cmp.Compare(a.at, b.at) })
+	return cuts
+}
+
+// A replay is one validator's stages, which run side by side as in the real one: checks on all processors, the loop, the syncs and the chores.
+type replay struct {
+	*recording
+	*chaintest.Node
+	t     testing.TB
+	start time.Time
+
+	mu sync.Mutex
+	// pool holds the checked sub-blocks, and unsynced the executed ones.
+	pool, unsynced []pooledSub
+	syncedSeq      atomic.Uint64
+
+	// The waits count from a sub-block's time, once for each. They and the figures up to lasted are of the recording's second half.
+	checked, executed, synced Waits
+	measured                  int
+	cpu, loopBusy, lasted     time.Duration
+	payments, paid            int
+}
+
+type pooledSub struct {
+	at       time.Duration
+	sub      *chain.SubBlock
+	prepared replica.Prepared
+}
+
+func (rec *recording) play(t testing.TB) *replay {
+	r := &replay{recording: rec, t: t, Node: rec.network.NewNodeIn(t.TempDir(), replica.Options{SideBySide: parallel.For, CheckpointEvery: 1 << 40})}
+	defer r.Store.Close()
+	runtime.GC()
+	batches, syncs, chores, choreDone := make(chan []recordedSub, len(rec.subs)), make(chan uint64, 1<<16), make(chan *replica.Chore, 1), make(chan struct{}, 1)
+	r.start = time.Now()
+	var stages sync.WaitGroup
+	stages.Go(func() { r.deliver(t.Context(), batches) })
+	for range runtime.GOMAXPROCS(0) {
+		stages.Go(func() { r.check(batches) })
+	}
+	stages.Go(func() { r.sync(syncs) })
+	stages.Go(func() {
+		for chore := range chores {
+			for !chore.Step() {
+			}
+			choreDone <- struct{}{}
+		}
+	})
+	r.loop(syncs, chores, choreDone)
+	close(syncs)
+	close(chores)
+	stages.Wait()
+	return r
+}
+
+func (r *replay) now() time.Duration { return time.Since(r.start) }
+
+// note needs the lock.
+func (r *replay) note(waits *Waits, subs []pooledSub) {
+	for _, sub := range subs {
+		if sub.at >= r.duration/2 {
+			waits.Add(InMillis(r.now() - sub.at))
+		}
+	}
+}
+
+// deliver never waits for the validator, so one that is too slow falls behind.
+func (r *replay) deliver(ctx context.Context, batches chan<- []recordedSub) {
+	const linger = 25 * time.Millisecond
+	defer close(batches)
+	for rest := r.subs; len(rest) > 0; {
+		count := 0
+		for size := 0; count < len(rest) && size < replayBatch && rest[count].at-rest[0].at < linger; count++ {
+			size += rest[count].size
+		}
+		wait.For(ctx, rest[count-1].at-r.now())
+		batches <- rest[:count]
+		rest = rest[count:]
+	}
+}
+
+func (r *replay) check(batches <-chan []recordedSub) {
+	signatures := new(chain.Batch)
+	for batch := range batches {
+		subs, checked := make([]*chain.SubBlock, len(batch)), make([]pooledSub, len(batch))
+		for i := range batch {
+			sub, err := chain.Decode[chain.SubBlock](batch[i].encoded)
+			if err != nil {
+				panic(fmt.Sprint("a recorded sub-block: ", err)) // The loop would wait for it for ever.
+			}
+			subs[i] = sub
+		}
+		if _, bad := lane.VerifySubBlocks(r.network.Network, signatures, subs); len(bad) > 0 {
+			r.t.Error("a recorded signature is false")
+		}
+		for i, sub := range subs {
+			checked[i] = pooledSub{batch[i].at, sub, r.Prepare(sub.Payments)}
+		}
+		r.mu.Lock()
+		r.pool = append(r.pool, checked...)
+		r.note(&r.checked, checked)
+		r.mu.Unlock()
+	}
+}
+
+func (r *replay) sync(requests <-chan uint64) {
+	for seq := range requests {
+		r.mu.Lock()
+		for len(requests) > 0 {
+			seq = <-requests
+		}
+		written := r.unsynced
+		r.unsynced = nil
+		r.mu.Unlock()
+		if err := r.Store.Sync(); err != nil {
+			r.t.Error(err)
+		}
+		r.syncedSeq.Store(seq)
+		r.mu.Lock()
+		r.note(&r.synced, written)
+		r.mu.Unlock()
+	}
+}
+
+func processorTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for other arguments.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// loop makes a partial block at each beat, or at once if it has missed that, until every payment has executed.
+func (r *replay) loop(syncs chan<- uint64, chores chan<- *replica.Chore, choreDone <-chan struct{}) {
+	var working bool
+	var from, cpuBefore, busy time.Duration
+	var paymentsBefore int
+	for due := chain.PartialInterval; r.payments < r.recording.payments; {
+		var began time.Duration
+		select {
+		case <-choreDone:
+			began, working = r.now(), false
+		case <-time.After(due - r.now()):
+			began, due = r.now(), due+chain.PartialInterval
+			r.beat(syncs)
+		}
+		if chore := r.Chore(); chore != nil && !working {
+			working = true
+			chores <- chore
+		}
+		r.Store.Commit()
+		if busy += r.now() - began; from == 0 && began >= r.duration/2 {
+			from, cpuBefore, paymentsBefore, busy = r.now(), processorTime(), r.payments, 0
+		}
+	}
+	r.measured, r.cpu, r.loopBusy, r.lasted = r.payments-paymentsBefore, processorTime()-cpuBefore, busy, r.now()-from
+}
+
+// take returns as many of the checked sub-blocks as a partial block holds.
+func (r *replay) take() (taken []pooledSub) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	count := 0
+	for size := 0; count < len(r.pool) && size+len(r.pool[count].sub.Payments) <= chain.ProposedPayments; count++ {
+		size += len(r.pool[count].sub.Payments)
+	}
+	taken, r.pool = r.pool[:count], slices.Clone(r.pool[count:])
+	return taken
+}
+
+// beat does to the replica what a validator does for one partial block, and for the lock on an earlier one.
+func (r *replay) beat(syncs chan<- uint64) {
+	taken, head := r.take(), r.Head()
+	whole, prepared := &chain.Whole{Partial: chain.Partial{Header: head.Header.Child()}}, make([]replica.Prepared, len(taken))
+	for i, pooled := range taken {
+		whole.SubBlocks, whole.Refs, prepared[i] = append(whole.SubBlocks, pooled.sub), append(whole.Refs, pooled.sub.Ref()), pooled.prepared
+	}
+	whole.Term, whole.Index, whole.Closes, whole.Slot = r.Term, head.Header.Index+1, whole.Part == chain.PartialsPerBlock, max(whole.Slot, r.network.Slot)
+	if next := whole.StateBlock + 1; whole.Closes || r.RootReady(next) { // A root that is late holds the loop up.
+		if root, ok := r.StateRoot(next); ok {
+			whole.StateBlock, whole.StateRoot = next, root
+		}
+	}
+	executed := r.ExecuteSubBlocks(head, r.Term.Epoch(), whole.Slot, whole.SubBlocks, prepared)
+	whole.Commit(whole.ListsHash(), executed.Receipts, executed.Protocol())
+	whole.Ancestors, whole.Count, whole.Receipts = executed.Header.Ancestors, executed.Header.Count, executed.Header.Receipts
+	whole.Sign(r.network.Network.ID, r.network.ValidatorKeys[0])
+	executed.Header = whole.Header
+	r.Adopt(executed)
+	r.Store.PutShared(store.Wholes, whole.Seq, r.Bodies.EncodeWhole(whole))
+	r.Show(whole.Seq)
+	if locked := min(max(whole.Seq, lockLag)-lockLag, r.syncedSeq.Load()); locked > r.Locked().Header.Seq {
+		r.Lock(r.network.Certify(&r.At(locked).Header))
+	}
+	r.Store.Commit()
+	r.payments += len(executed.Receipts)
+	for i := range executed.Receipts {
+		if executed.Receipts[i].Outcome == chain.Paid {
+			r.paid++
+		}
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.note(&r.executed, taken)
+	r.unsynced = append(r.unsynced, taken...)
+	syncs <- whole.Seq
+}
