@@ -15,13 +15,18 @@ type refundTrail struct {
 	peaks []chain.Hash
 }
 
+// branch returns a trail that can grow without changing this one.
+func (r *refundTrail) branch() refundTrail {
+	return refundTrail{slices.Clip(r.originals), slices.Clip(r.refunds), r.peaks}
+}
+
 func (r *refundTrail) note(p *chain.Payment, outcome chain.Outcome) {
 	switch {
 	case outcome != chain.Paid:
 	case p.Details.OfRefund():
-		r.refunds = append(slices.Clip(r.refunds), p.Unexecuted())
+		r.refunds = append(r.refunds, p.Unexecuted())
 	case p.Amount > 0 && p.Act == nil && p.Transfer == nil && !p.IsRefund():
-		r.originals = append(slices.Clip(r.originals), p.Unexecuted())
+		r.originals = append(r.originals, p.Unexecuted())
 	}
 }
 
