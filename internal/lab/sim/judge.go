@@ -144,6 +144,7 @@ func (p *process) strays(view consensus.View) bool {
 // checkStep checks what a step has changed.
 func (p *process) checkStep(view consensus.View) {
 	w, before := p.w, p.view
+	p.viewedAt = w.now
 	if p.isStray = p.strays(view); p.isStray {
 		if p.strayFreshUntil = 0; view.Voting {
 			p.strayFreshUntil = view.FreshUntil
@@ -180,6 +181,9 @@ func (p *process) checkStep(view consensus.View) {
 	}
 	if view.Counts.Failovers > before.Counts.Failovers && w.now > warmUp && !w.mayFailOver() {
 		w.miss(NeedlessTakeover, "%s takes over from a healthy proposer", p.name)
+	}
+	if w.service != nil {
+		w.service.noteLag(p, p.locked != wasLocked)
 	}
 	w.chainClock.check(p)
 	p.noteMoments(before, wasLocked)

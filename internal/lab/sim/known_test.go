@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -27,6 +28,9 @@ var knownMisses = map[Weather]map[Miss]int{
 	hotLaneOnDisks:        {Unfair: 1},
 	loadedCrashes:         {LateVerdict: 1},
 }
+
+// knownCauses has the same for misses that knownMisses does not allow, and that the judge has traced to a known issue.
+var knownCauses = map[Weather]map[Cause]int{thinUplinks: {ThinProposer: 1}}
 
 // likelyCounts returns how few and how many seeds have a miss of this rate, but for one draw in a hundred on either side.
 // Any change to the protocol gives each seed another story, as if it had been drawn anew.
@@ -56,9 +60,16 @@ func TestKnownIssuePromisesOnFullLinksAndMachines(t *testing.T) {
 			for miss := range knownMisses[weather] {
 				seedsWith[miss] = nil
 			}
-			for _, failure := range Sweep(t.Context(), weather, 1, seeds, seeds).Failures {
-				for miss := range failure.Misses {
+			failures := Sweep(t.Context(), weather, 1, seeds, seeds).Failures
+			for _, failure := range failures {
+				for miss := range failure.MissesBeyond(slices.Collect(maps.Keys(knownCauses[weather]))...) {
 					seedsWith[miss] = append(seedsWith[miss], failure.Seed)
+				}
+			}
+			for cause, percent := range knownCauses[weather] {
+				caused := slices.DeleteFunc(slices.Clone(failures), func(r Result) bool { return r.Explained[cause] == nil })
+				if _, most := likelyCounts(percent, seeds); len(caused) > most {
+					t.Errorf("%d seeds show a %s, and at most %d may: %v", len(caused), cause, most, caused[0].Violation)
 				}
 			}
 			for miss, failed := range seedsWith {
@@ -109,15 +120,16 @@ func TestKnownIssueRefusalsAndWaitsAfterAChange(t *testing.T) {
 	}
 }
 
-// These seeds once showed a late verdict, a needless refusal, and a validator that stayed behind.
+// These seeds once showed a late verdict, a needless refusal, and a validator that stayed behind. The judge once blamed a paused validator in 332.
+// In over a third of the seeds of siteOverload a lane refuses for too long, so 32 may show a slow catch-up, if that ends in time.
 func TestSeedsThatOnceBrokeAPromiseKeepThemAll(t *testing.T) {
 	if testing.Short() || raceDetector {
 		t.Skip("it simulates busy networks")
 	}
 	t.Parallel()
-	for seed, weather := range map[uint64]Weather{34: loadedCrashes, 2144: AnyWeather, 32: siteOverload} {
-		if result := Run(seed, weather, nil); result.Violation != nil {
-			t.Errorf("seed %d: %v", seed, result.Violation)
+	for seed, weather := range map[uint64]Weather{34: loadedCrashes, 2144: AnyWeather, 32: siteOverload, 332: stormyAnchors} {
+		if result := Run(seed, weather, nil); len(result.MissesBeyond(SlowCatchUp)) > 0 {
+			t.Errorf("seed %d: %v without a known cause, of\n%v", seed, result.MissesBeyond(SlowCatchUp), result.Violation)
 		}
 	}
 }
