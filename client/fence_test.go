@@ -13,7 +13,6 @@ import (
 	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/internal/lab/chaintest"
-	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/lab/rpctest"
 	"kestrel/internal/node/rpc"
@@ -390,22 +389,4 @@ func TestAKeyWithPayeesReadsOnlyTheFencesOfTheirCodesAtPrivateNodes(t *testing.T
 			}
 		}
 	})
-}
-
-func TestKnownIssueADeclinedRowIsPaidByAnInterruptedRun(t *testing.T) {
-	paid := false
-	memnet.Test(t, func(t *testing.T) {
-		f := startForgetful(t, 1000, rpc.Limits{})
-		payout := client.Payout{ID: dated("May"), Rows: []client.PayoutRow{{Payee: chain.Address{9}, Amount: 1}}}
-		must(t, errorOf(f.Submit(f.ctx, f.Cluster.Act(0, &chain.SetReserve{Reserve: 1000}))))
-		held := f.holdBack(func(ctx context.Context, c *client.Client) error {
-			return errorOf(c.PayOut(ctx, f.AccountKeys[0], payout))
-		})
-		results, _ := f.PayOut(f.ctx, f.AccountKeys[0], payout)
-		equal(t, results[0].State, client.RowDeclined)
-		must(t, errorOf(f.Submit(f.ctx, f.Cluster.Act(1, &chain.SetReserve{}))))
-		f.letGo(held)
-		paid = f.has(f.Address(0)) < chaintest.Funds
-	})
-	knownissue.Expect(t, "a row is paid after it was called declined", paid)
 }

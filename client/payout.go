@@ -29,7 +29,7 @@ type Payout struct {
 	// OnResult, if not nil, is told of each row that is found to be paid, or is dealt with. Calls do not overlap.
 	// It shows progress: that a row is paid is one node's word until PayOut returns.
 	OnResult func(row int, result RowResult)
-	// OnCheck, if not nil, shows progress likewise while paid rows are proven one by one.
+	// OnCheck, if not nil, shows progress likewise while paid rows are proven one by one, or a decline waits to be confirmed.
 	OnCheck func()
 }
 
@@ -47,7 +47,8 @@ type PayoutRow struct {
 type RowResult struct {
 	State RowState `json:"state"`
 	// ID is that of the purchase that was paid, declined or left undecided. It is zero if another run paid the row, and that run's purchase could not be confirmed.
-	ID     chain.ID     `json:"id,omitzero"`
+	ID chain.ID `json:"id,omitzero"`
+	// Reason says why it was declined. An undecided row has one if another run could still pay it.
 	Reason chain.Reason `json:"reason,omitzero"`
 }
 
@@ -60,8 +61,9 @@ const (
 	RowPaid   RowState = "paid"
 	// RowAlreadyPaid means that another run paid it.
 	RowAlreadyPaid RowState = "already_paid"
-	RowDeclined    RowState = "declined"
-	RowUndecided   RowState = "undecided"
+	// RowDeclined means that no earlier run can pay it either. That takes a second attempt, 12 s after the run's first decline.
+	RowDeclined  RowState = "declined"
+	RowUndecided RowState = "undecided"
 )
 
 // IsPaid reports whether the row was paid, by this run or another.
@@ -91,12 +93,17 @@ func (c *Client) PayOut(ctx context.Context, key Signer, payout Payout) ([]RowRe
 	}
 	run.provesRows = c.nodes.limited.Load()
 	err := run.sendAll(ctx, func(i int) bool { return run.results[i].State == RowUnpaid }, run.attemptRow)
+	if err == nil {
+		err = run.settleDeclines(ctx)
+	}
 	if err != nil && run.hasRival(ctx) && run.paidByRival(ctx) {
 		err = nil
 	}
 	for i, result := range run.results {
 		if result.State == RowUnpaid && result.ID != (chain.ID{}) {
 			run.note(i, RowResult{State: RowUndecided, ID: result.ID})
+		} else if result.declinedForNow() && run.OnResult != nil {
+			run.OnResult(i, result)
 		}
 	}
 	err = cmp.Or(err, run.prove(ctx))
@@ -130,6 +137,8 @@ type payoutRun struct {
 
 	mu      sync.Mutex
 	results []RowResult
+	// earlierRunsEnd is when their attempts have all expired. The first decline sets it.
+	earlierRunsEnd time.Time
 }
 
 const (
@@ -199,7 +208,7 @@ func (r *payoutRun) attemptRow(ctx context.Context, i int) error {
 	case declined && decline.Receipt.Reason == chain.PayoutDate && !dated && r.isDated(): // The chain has just switched.
 		return r.attemptRow(ctx, i)
 	case declined:
-		r.note(i, RowResult{State: RowDeclined, ID: p.id, Reason: decline.Receipt.Reason})
+		r.note(i, r.resultOfDecline(p.id, &decline.Receipt))
 		if decline.Receipt.Reason != chain.PayoutChanged && decline.Receipt.Reason != chain.PayoutDate {
 			return nil
 		}

@@ -45,13 +45,8 @@ func (r *payoutRun) paidByRival(ctx context.Context) bool {
 			paid, idle = now, 0
 		}
 	}
-	for i, result := range r.results {
-		if result.Reason == chain.PayoutChanged && r.OnResult != nil {
-			r.OnResult(i, result)
-		}
-	}
 	return paid == len(r.Rows)
 }
 
 // isOpen reports whether the run may yet learn that the row is paid. Until it knows, OnResult is not told of the row.
-func (r RowResult) isOpen() bool { return r.State == RowUnpaid || r.Reason == chain.PayoutChanged }
+func (r RowResult) isOpen() bool { return r.State == RowUnpaid || r.declinedForNow() }

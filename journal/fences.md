@@ -68,11 +68,23 @@ Version 4 did not have this fault: there both attempts have one id. The tally do
 So a refund names a fence too, whose subject is the refunded payment. That costs four bytes, and one read of a record before the first attempt.
 `refund_overtaken` puts up none: the client goes on after it, and a busy shop would otherwise pay for a second round each time.
 
+## A payout's rows wait instead
+
+A row names no fence, so an interrupted run's attempt could pay it after the next run had called it declined. Now a run tries a declined row again 12 s after the proven time of its first decline,
+and only a decline from then on counts. A run without declines does nothing more. One with declines takes up to 12 s longer, and those rows show twice in the history.
+
+| option | why not |
+|---|---|
+| a fence in the row's details | four bytes on every row and its record, and no cure in version 4 |
+| one fence for the payout | a decline would overtake all its rows that are on their way |
+| a fence in the row's salt | a new rule of the ledger, to save a batch job 12 s |
+| wait, and read the row's record | a node can hide a record, while the second attempt's answer is proven |
+
 ## What is left
 
 - Whether a brief request's first decline is the call's own is judged by the chain's time and the device's clock. A lying node together with a slow clock can pass an old one off as new.
 - A link or a capture waits for a proof of the chain's time, so that it cannot outlast a fence. A printed code does not, since that would cost a first tap a round trip. A lying node together with a clock that is over 30 s fast can stretch its attempt.
-- A payout's row names no fence. Its record must give back its purchase, so a fence in the details would add four bytes to every row, and one fence for a whole payout would overtake all its rows that are on their way. The row's salt could carry it instead. That has not been built.
+- A payout's [wait](#a-payouts-rows-wait-instead) rests on the time that the earlier run was told. A node that set it ahead can stretch that run's attempts.
 
 A key with a list of payees cannot read its account, so at first it could not read a printed code's fence at private nodes, and was undecided there for 90 s after a decline.
 Showing it all the account's fences would have told a mandate's holder where else the account was declined. So the record's key now begins with a hash of the payee, and a node shows

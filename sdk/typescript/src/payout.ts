@@ -56,9 +56,11 @@ export interface PayoutOptions extends Options {
 
 /** What became of a row. Another run tries again whatever is neither paid, nor already paid by another run. */
 export interface RowResult {
+  /** It is `declined` only once no earlier run can pay it either. That takes a second attempt, 12 s after the run's first decline. */
   state: "unpaid" | "paid" | "already_paid" | "declined" | "undecided";
   /** That of the purchase that was paid, declined or left undecided. Another run's is left out if it could not be confirmed. */
   id?: Hex;
+  /** Why it was declined. An undecided row has one if another run could still pay it. */
   reason?: Reason;
 }
 
@@ -96,6 +98,8 @@ const MOST_ROWS_PROVEN = 256;
 const PROOF_PATIENCE_MS = 20_000;
 /** A run that has paid no row for so many seconds is taken to have ended. */
 const RIVAL_PATIENCE = 5;
+/** The longest that an attempt at a row can execute, with a second each for its expiry's rounding and the clocks. */
+const ROW_LIFETIME_MS = PURCHASE_LIFETIME_MS + 2000;
 
 interface Row {
   index: number;
@@ -157,6 +161,8 @@ function readRows(given: readonly PayoutRow[], payer: Address, id: Uint8Array): 
 const payoutNamed = (id: string) => hash(Tag.payout, new TextEncoder().encode(id)).subarray(0, 16);
 const isPaid = ({ result }: Row) => result.state === "paid" || result.state === "already_paid";
 /** Another run may yet pay such a row, so `onResult` is not told of it at once. */
+const isDeclinedForNow = ({ result }: Row) => result.state === "undecided" && result.reason !== undefined;
+const isOpen = (row: Row) => row.result.state === "unpaid" || isDeclinedForNow(row);
 const isOvertaken = ({ result }: Row) => result.reason === "payout_changed";
 const keyOf = ({ name }: Row) => recordKey(ROW_TABLE, bytes20(name));
 
@@ -210,6 +216,8 @@ export class PayoutRun {
   #list: Uint8Array = new Uint8Array();
   /** Rows were sent to find out whether they are paid. */
   #askedLedger = false;
+  /** When earlier runs' attempts have all expired. The first decline sets it. */
+  #earlierRunsEnd: number | undefined;
 
   constructor(
     private readonly client: MeansCalls,
@@ -252,8 +260,12 @@ export class PayoutRun {
     try {
       const plan = join(list, u32(this.rows.filter((row) => row.proven).length));
       await this.#sendAll(this.#unpaid(), (row) => this.#payRow(row, plan))
+        .then(() => this.#settleDeclines(plan))
         .catch(async (failure) => {
           if (!(await this.#hasRival()) || !(await this.#paidByRival())) throw failure;
+        })
+        .finally(() => {
+          for (const row of this.rows.filter(isDeclinedForNow)) this.options.onResult?.(row.index, row.result);
         })
         .catch(async (failure) => {
           for (const row of this.#unpaid()) if (row.result.id) this.#note(row, { ...row.result, state: "undecided" });
@@ -406,7 +418,7 @@ export class PayoutRun {
 
   #note(row: Row, result: RowResult): void {
     row.result = result;
-    if (!isOvertaken(row)) this.options.onResult?.(row.index, result);
+    if (!isDeclinedForNow(row)) this.options.onResult?.(row.index, result);
   }
 
   /** Sends no more rows once one has failed, but waits for those on their way. */
@@ -463,7 +475,7 @@ export class PayoutRun {
         const { reason } = failure;
         if (reason === "already_paid") return this.#recallPaid(row, id, failure.receipt.seq);
         if (reason === "payout_date" && !dated && this.#isDated()) return this.#payRow(row, plan); // The chain has just switched.
-        this.#note(row, { state: "declined", id, reason });
+        this.#note(row, { state: this.#stateAfter(failure), id, reason });
         if (reason === "payout_changed" || reason === "payout_date") throw failure;
         return;
       }
@@ -474,6 +486,27 @@ export class PayoutRun {
     }
     row.proven = proves || this.payer.proves;
     this.#note(row, { state: "paid", id });
+  }
+
+  /**
+   * Calls a row declined only if no earlier run's attempt can still pay it. Rows name no fence, so those must have
+   * expired. They were signed before any of this run's declines, whose times are proven.
+   */
+  #stateAfter({ reason, receipt }: DeclinedError): RowResult["state"] {
+    if (reason === "payout_changed") return "undecided"; // A rival may pay the row at any time.
+    if (reason === "payout_date") return "declined"; // That refuses the other attempts too.
+    const at = receipt.proof.headers[0]!.slot * SLOT_MS;
+    return at < (this.#earlierRunsEnd ??= at + ROW_LIFETIME_MS) ? "undecided" : "declined";
+  }
+
+  /** Outwaits earlier runs' attempts, and then tries again the rows that were declined too early. */
+  async #settleDeclines(plan: Uint8Array): Promise<void> {
+    const { signal } = this.options;
+    for (let round = 0; round < ATTEMPTS && this.rows.some(isDeclinedForNow); round++) {
+      const left = this.#earlierRunsEnd! - (await this.client.time({ signal }));
+      await sleep(Math.min(Math.max(left, 1000), ROW_LIFETIME_MS), signal);
+      await this.#sendAll(this.rows.filter(isDeclinedForNow), (row) => this.#payRow(row, plan));
+    }
   }
 
   /** Finds the payment of a row that was declined as already paid. */
@@ -489,7 +522,7 @@ export class PayoutRun {
 
   /** Whether another run has paid rows since this one began. That may be why it failed, such as for its key's budget. */
   async #hasRival(): Promise<boolean> {
-    const open = this.#unpaid();
+    const open = this.rows.filter(isOpen);
     await this.#recall(open, this.#lockedRows).catch(() => {}); // The final proof notices what this misses.
     return open.some(isPaid) || this.rows.some(isOvertaken);
   }
@@ -499,15 +532,11 @@ export class PayoutRun {
    * With another secret, the same rows have another list.
    */
   async #paidByRival(): Promise<boolean> {
-    try {
-      for (let idle = 0; !this.rows.every(isPaid) && idle < RIVAL_PATIENCE;) {
-        const open = this.rows.filter((row) => row.result.state === "unpaid" || isOvertaken(row));
-        await sleep(1000, this.options.signal);
-        await this.#recall(open, this.#lockedRows);
-        idle = open.some(isPaid) ? 0 : idle + 1;
-      }
-    } finally {
-      for (const row of this.rows.filter(isOvertaken)) this.options.onResult?.(row.index, row.result);
+    for (let idle = 0; !this.rows.every(isPaid) && idle < RIVAL_PATIENCE;) {
+      const open = this.rows.filter(isOpen);
+      await sleep(1000, this.options.signal);
+      await this.#recall(open, this.#lockedRows);
+      idle = open.some(isPaid) ? 0 : idle + 1;
     }
     return this.rows.every(isPaid);
   }

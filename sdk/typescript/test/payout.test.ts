@@ -6,6 +6,7 @@ import * as sdk from "../src/index.js";
 import { otherForms } from "../src/name.js";
 import { PayoutRun, listOf } from "../src/payout.js";
 import { cleanPayoutName, payoutDayOf } from "../src/payout-date.js";
+import { SLOT_MS } from "../src/purchase.js";
 import { Seen } from "../src/seen.js";
 import { network, payer as key, vectors } from "./vectors.js";
 import { Virtual } from "./virtual.js";
@@ -251,4 +252,27 @@ test("the ids of many earlier rows are not worth a proof each", async () => {
   const unchanged = { rows: anyRows, records, provenRecord: records };
   assert.deepEqual((await payOut(unchanged, {}, 300))[0], { state: "already_paid" });
   assert.match((await payOut({ ...unchanged, agreedRows: anyRows }, {}, 300))[0]!.id!, /^0x/);
+});
+
+test("a row is called declined only once an interrupted run cannot pay it", async (t) => {
+  const clock = new Virtual(t);
+  const run = async (later: sdk.Reason | Error) => {
+    const [began, told] = [clock.now, [] as string[]];
+    const pay = async () => {
+      const reason = clock.now - began > 11_000 ? later : "storage_reserve";
+      if (reason instanceof Error) throw reason;
+      const proof = { headers: [{ slot: Math.floor((1e12 + clock.now) / SLOT_MS) }] };
+      throw new sdk.DeclinedError({ reason, proof } as sdk.ProvenReceipt);
+    };
+    const rows = later === "already_paid" ? anyRows : async () => unbegun;
+    const script = { pay, rows, time: async () => 1e12 + clock.now };
+    const ending = clock.until(payOut(script, { onResult: (_, { state }) => told.push(state) }));
+    const [result] = await ending.catch((error: sdk.PayoutError) => error.results!);
+    assert.deepEqual(told, [result!.state]);
+    assert.ok(clock.now - began > 11_000);
+    return result!.state;
+  };
+  assert.equal(await run("storage_reserve"), "declined");
+  assert.equal(await run("already_paid"), "already_paid");
+  assert.equal(await run(new sdk.ClosedError()), "undecided");
 });
