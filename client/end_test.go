@@ -451,17 +451,20 @@ func TestAClientGoesByTheOldestClientThatTheChainNames(t *testing.T) {
 }
 
 func meetLaterVersion(t *testing.T, version, oldest chain.Protocol, outdated bool) {
-	onDisaster(t, func(t *testing.T, d *disaster) {
-		nodes, restart := retrytest.StartArchives(t, 2, d.Network.Network.Genesis), d.OrdinaryRestartProof(d.chosen.LatestLock(), 8)
+	memnet.Test(t, func(t *testing.T) {
+		d := rpctest.StartIn(4, memnet.New(), 1, rpc.Limits{}) // The last version that allows a restart.
+		t.Cleanup(d.Close)
+		d.Nodes[0].Finalize()
+		nodes, restart := retrytest.StartArchives(t, 2, d.Network.Network.Genesis), d.OrdinaryRestartProof(d.Nodes[0].LatestLock(), 8)
 		restart.Act.Change.(*chain.Restart).OldestClient = oldest
 		nodes.Restart = d.InVersion(version, restart)
 		nodes.Beginning = d.BeginningOf(nodes.Restart)
-		c, err := client.Connect(d.ctx, client.Config{DialContext: nodes.DialContext, URLs: nodes.URLs})
+		c, err := client.Connect(t.Context(), client.Config{DialContext: nodes.DialContext, URLs: nodes.URLs})
 		must(t, err)
 		defer c.Close()
 		nodes.ShowRestart(0)
-		_, _ = c.StatusOf(d.ctx, 0)
-		if _, err := c.Balance(d.ctx, d.Address(0), chain.Final); errors.Is(err, client.ErrOutdated) != outdated || (c.Network().Epoch == 0) != outdated {
+		_, _ = c.StatusOf(t.Context(), 0)
+		if _, err := c.Balance(t.Context(), d.Address(0), chain.Final); errors.Is(err, client.ErrOutdated) != outdated || (c.Network().Epoch == 0) != outdated {
 			t.Errorf("in epoch %d it gives %v", c.Network().Epoch, err)
 		}
 	})
