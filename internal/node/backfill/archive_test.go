@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"runtime"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -50,18 +51,18 @@ func TestAnArchiveAsksItsSeedsInTurnAndWastesLittleTimeOnOneThatIsDown(t *testin
 // The slow seed's answers are true, so it is never passed over.
 func TestASeedThatTricklesCannotTakeMostOfAnArchivesTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s, spent := newSeeds(transport.OS{}, []string{"http://slow", "http://honest"}, socket.Credentials{}), map[string]time.Duration{}
+		s, spent := newSeeds(transport.OS{}, []string{"http://slow", "http://honest"}, socket.Credentials{}), map[string]*atomic.Int64{"slow": {}, "honest": {}}
 		s.client.Transport = roundTripper(func(r *http.Request) (*http.Response, error) {
 			took := map[string]time.Duration{"slow": transferPatience - time.Second, "honest": 100 * time.Millisecond}[r.Host]
 			time.Sleep(took)
-			spent[r.Host] += took
+			spent[r.Host].Add(int64(took))
 			return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}, nil
 		})
 		for began := time.Now(); time.Since(began) < 10*time.Minute; {
 			s.ask(t.Context(), new(want))
 		}
-		if spent["honest"] < spent["slow"] {
-			t.Errorf("its time went to %v", spent)
+		if honest, slow := time.Duration(spent["honest"].Load()), time.Duration(spent["slow"].Load()); honest < slow {
+			t.Errorf("it spent %v on the honest seed, and %v on the slow one", honest, slow)
 		}
 	})
 }
