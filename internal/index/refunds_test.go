@@ -206,9 +206,10 @@ func TestARefundKeyRefundsASaleOf90DaysAgoAtAnIndexThatHasDroppedEarlierRefunds(
 		f.RunFrom(f.node)
 		c := &counter{fixture: f}
 		c.open(func(config *index.Config) { config.KeepMonths = 4 })
+		db := f.sql()
 		eventually(t, "the old refunds are dropped", func() bool {
 			var left int
-			return f.sql().QueryRow("SELECT COUNT(*) FROM payments").Scan(&left) == nil && left == 1
+			return db.QueryRow("SELECT COUNT(*) FROM payments").Scan(&left) == nil && left == 1
 		})
 		c.gives(5)(c.refund(c.till(chain.MayRefund), f.ID(sale), 0, ""))
 	})
