@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -29,8 +28,8 @@ var knownMisses = map[Weather]map[Miss]int{
 	loadedCrashes:         {LateVerdict: 1},
 }
 
-// knownCauses has the same for misses that knownMisses does not allow, and that the judge has traced to a known issue.
-var knownCauses = map[Weather]map[Cause]int{thinUplinks: {ThinProposer: 1}}
+// thinProposerSeed of thinUplinks has an expected failure of its own. No other seed is excused for that cause.
+const thinProposerSeed = 19
 
 // likelyCounts returns how few and how many seeds have a miss of this rate, but for one draw in a hundred on either side.
 // Any change to the protocol gives each seed another story, as if it had been drawn anew.
@@ -60,16 +59,12 @@ func TestKnownIssuePromisesOnFullLinksAndMachines(t *testing.T) {
 			for miss := range knownMisses[weather] {
 				seedsWith[miss] = nil
 			}
-			failures := Sweep(t.Context(), weather, 1, seeds, seeds).Failures
-			for _, failure := range failures {
-				for miss := range failure.MissesBeyond(slices.Collect(maps.Keys(knownCauses[weather]))...) {
-					seedsWith[miss] = append(seedsWith[miss], failure.Seed)
+			for _, failure := range Sweep(t.Context(), weather, 1, seeds, seeds).Failures {
+				if weather == thinUplinks && failure.Seed == thinProposerSeed {
+					failure.Misses = failure.MissesBeyond(ThinProposer)
 				}
-			}
-			for cause, percent := range knownCauses[weather] {
-				caused := slices.DeleteFunc(slices.Clone(failures), func(r Result) bool { return r.Explained[cause] == nil })
-				if _, most := likelyCounts(percent, seeds); len(caused) > most {
-					t.Errorf("%d seeds show a %s, and at most %d may: %v", len(caused), cause, most, caused[0].Violation)
+				for miss := range failure.Misses {
+					seedsWith[miss] = append(seedsWith[miss], failure.Seed)
 				}
 			}
 			for miss, failed := range seedsWith {
@@ -144,6 +139,14 @@ func TestKnownIssueALaggardAtAThinSiteKeepsItsLaneClosed(t *testing.T) {
 		t.Errorf("%v without a known cause, of\n%v", rest, result.Violation)
 	}
 	knownissue.Expect(t, "it refuses long after the overload", result.Violation != nil)
+}
+
+func TestKnownIssueAThinProposerClosesEveryLane(t *testing.T) {
+	if testing.Short() || raceDetector {
+		t.Skip("it simulates a busy network")
+	}
+	t.Parallel()
+	knownissue.Expect(t, "other lanes refuse", Run(thinProposerSeed, thinUplinks, nil).Explained[ThinProposer] != nil)
 }
 
 // amongFive runs three seeds of five validators that are 5 ms apart, at 300 payments a second, and counts those with a miss. The change strikes each host after a second.
