@@ -21,7 +21,7 @@ The index must still tell a stale node from an old event, or it would hold its w
 
 **Measured,** once, with that loop at 300 payments a second, on a shared machine: the oldest unmarked event was 33 partial blocks behind for the bare WebSocket.
 Through `kestrel watch`, and so with a pipe behind `Follow`, it was 22. On the virtual clock `Follow` lets none through beyond 20.
-A second run gave 52 for the bare WebSocket, which misses the aim of 50: the figure is that of the client's receive buffer, which its kernel grows. Only the ping would close that gap.
+Three more runs gave 52, 34 and 26 for the bare WebSocket, and the first misses the aim of 50: the figure is that of the client's receive buffer, which its kernel grows. Only the ping would close that gap.
 It would mark every event of a client that answers no pings, and of one whose calls the node has stopped reading, so it is still not built.
 Slow loops in both libraries, quiet and not, over TLS and three nodes, across a pause and a halt, got no unmarked partial block older than 2.1 s.
 
