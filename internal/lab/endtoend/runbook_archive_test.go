@@ -28,6 +28,7 @@ func TestAnArchiveOnSeaweedFSOutlastsAnOutageAndItsDisk(t *testing.T) {
 	validators, archive := hosts[:4], hosts[4]
 	for _, h := range validators {
 		h.run(`sed -i -E 's/^(retain|retain-bodies) = .*/\1 = "5s"/' deploy/validator.toml`)
+		h.run(`sed -i '1i prune-copies = 1' deploy/validator.toml`) // The only archive and its bucket are one copy.
 	}
 	archive.run(`sed -i -E 's|^bucket = .*|bucket = "` + store.URL + `"\nbucket-save-every = "2s"|; s/"100GB"/"1KB"/' deploy/archive.toml`)
 	await := func(condition string) {
