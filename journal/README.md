@@ -204,6 +204,7 @@ Bugs have [a journal of their own](bugs/README.md).
 | [version-4](version-4.md) | The rules of the ledger that version 4 mends, and those that it leaves. |
 | [refusing-old-programs](refusing-old-programs.md) | Why version 3 refuses the programs of 0.1.0, and which it cannot recognize. |
 | [cost-of-each-release](cost-of-each-release.md) | Each release timed against the one before it. |
+| [cost-of-version-5](cost-of-version-5.md) | Proofs of absence, fences, capped refunds and anchors, timed against 0.3.0. |
 | [cost-of-the-fixes-since-0.2](cost-of-the-fixes-since-0.2.md) | Bursts and a failover, timed against 0.2.0. |
 | [history-in-a-bucket](history-in-a-bucket.md) | Archives move volumes to an object store, and come back from it; copying a running folder. |
 | [keys-in-an-hsm](keys-in-an-hsm.md) | PKCS #11 for programs that are linked statically. |

@@ -75,7 +75,17 @@ In `majority-returns.json` all lose power and their unsynced writes, and a bare 
 At 100,000 a second, one simulated run had an outage of 3 s, 21 validators back, and the other 19 back 8 s later. Each could check 225,000 signatures a second. The longest gap between final blocks was 4.3 s.
 But **that run failed its check.** The wallets' retries overloaded the chain until the run ended, 70,829 of its purchases were never paid, and 333 drops had no excuse. The cause of those drops was not traced.
 
-Not measured: 40 real validators, and a large ledger with cold caches.
+Forty real validators and 20 read nodes then shared 32 otherwise idle cores of an AMD EPYC, at commit 77a4f99f, with `--regions --strict --seed 5`, at 5,000 a second and with 3 million accounts. The runs alternated.
+
+| added to the anchor's real sync | `proposer-dies.json`: p99 of 'paid', ms | `majority-returns.json`: from the return to a final block, ms | its sends refused as `overloaded` |
+|---|---|---|---|
+| nothing | 218, 204, 210 | 1,679, 1,237, 1,386 | 8,170, 2,171, 2,410 |
+| 10 ms | 228, 206, 211 | 1,298, 1,303, 1,296 | 2,238, 0, 0 |
+
+All six runs of `proposer-dies.json` passed. Every purchase of `majority-returns.json` got a verdict, but **four of its six runs failed `--strict`** for those refusals: five seconds of retries arrive at once.
+The first run, whose host was the most disturbed, also had a wait of 1.5 s for witnesses, and 50 sends that a returning validator refused as `behind`.
+
+Not measured: 100,000 a second on real processes, and a large ledger with cold caches.
 
 ## What became of the known issues
 
