@@ -88,6 +88,21 @@ func TestHistoryRestsWhileTheLinkStaysFull(t *testing.T) {
 	}
 }
 
+func TestHistoryGoesInBriefOverACrowdedLink(t *testing.T) {
+	for _, c := range []struct{ queue, running bool }{{true, true}, {true, false}, {false, true}} {
+		s := newServing(t, 5)
+		for i := 0; c.queue && i < 10; i++ {
+			s.now += time.Millisecond
+			s.hear(1, s.now-5*time.Millisecond, health.Echo{Boot: 1, SentAt: s.now - 50*time.Millisecond})
+		}
+		s.server.Hear(s.now, 1, &Request{Seq: 1}, c.running)
+		s.server.Step(s.now)
+		if brief := s.sent[0].message.(*StoredHistory).Brief; brief != (c.queue && c.running) {
+			t.Errorf("with %+v, brief is %v", c, brief)
+		}
+	}
+}
+
 func TestSourcesThatFailUnansweredAreNotAskedEverFaster(t *testing.T) {
 	f, asked := newFetching(t, 200), 0
 	for range 100 {

@@ -63,6 +63,7 @@ func (s *Server) Hear(now time.Duration, from chain.Validator, want *Request, ru
 		gain = 1
 	}
 	f.hear(now, want, s.peers.Peers[from].Distance(), gain)
+	f.crowded = gain == 0 && f.window == leastWindow
 	// Even one answer in each round trip is twice the chain's pace. A peer that is nearly level is soon done, and need not wait.
 	if f.restUntil = 0; full && want.Onward && f.snapshot == nil && f.window == leastWindow && want.Seq+RaftReach < s.locked() {
 		f.restUntil = now + fullLinkRest
@@ -89,8 +90,11 @@ type feed struct {
 	halvedAt time.Duration
 	// restUntil holds the next answer back, if the link is still full when the window can shrink no further.
 	restUntil time.Duration
-	// brief says that the peer has been far enough behind to be sent receipts in place of sub-blocks.
+	// brief says that the peer is sent receipts in place of sub-blocks, because it has been far behind or the way has been crowded.
 	brief bool
+	// crowded says that the latest request found a queue on the way, and a window that can shrink no further.
+	// Whole history would then come hardly faster than the chain grows.
+	crowded bool
 	// turnedAwayAt is when we first had no room to send the peer the history up to denied.
 	turnedAwayAt time.Duration
 	denied       uint64
@@ -226,7 +230,7 @@ func (s *Server) sendFirst(now time.Duration, to chain.Validator, want *Request)
 
 // nextAnswer moves a feed on from a seq. If we lack that, it closes the feed and returns nil.
 func (s *Server) nextAnswer(now time.Duration, f *feed, from uint64) *StoredHistory {
-	f.brief = f.brief || s.replica.PaymentsBetween(from, s.locked()) >= s.briefFrom
+	f.brief = f.brief || f.crowded || s.replica.PaymentsBetween(from, s.locked()) >= s.briefFrom
 	answer, size := s.next(from, f.window, f.brief), 0
 	if f.next = 0; len(answer.Wholes) == 0 {
 		return nil
