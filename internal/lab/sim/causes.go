@@ -3,7 +3,6 @@ package sim
 import (
 	"maps"
 	"slices"
-	"time"
 
 	"kestrel/api"
 	"kestrel/chain"
@@ -14,23 +13,11 @@ import (
 type Cause string
 
 const (
-	// SlowCatchUp is a validator that an overload of the sites' links has left behind, and that is still getting on.
-	SlowCatchUp Cause = "slow catch-up"
 	// ThinProposer is a chain that waits for a partial block whose proposer's link has shrunk, until the other lanes close.
 	ThinProposer Cause = "thin proposer"
 
 	unexplained Cause = ""
 )
-
-// longestFetch is how long a validator that is catching up may lock nothing. It waits up to 3.3 s for its neighbours, and then for an answer.
-const longestFetch = 4 * time.Second
-
-// A lag is the latest time that a full link left a validator behind.
-type lag struct {
-	lasts bool
-	// advancedAt is when its lock last moved, and endedAt when its lane opened again.
-	advancedAt, endedAt time.Duration
-}
 
 // MissesBeyond returns the misses that none of these causes explains.
 func (r Result) MissesBeyond(causes ...Cause) map[Miss]int {
@@ -64,22 +51,6 @@ func (p *process) hasOldLock() bool {
 	return p.view.AcceptUntil != 0 && p.steady() >= p.view.AcceptUntil
 }
 
-// noteLag follows a validator's lag through one of its steps.
-func (s *service) noteLag(p *process, advanced bool) {
-	if advanced {
-		p.lag.advancedAt = s.w.now
-	}
-	limits := s.w.scenario.limits
-	switch {
-	case p.lag.lasts && p.steady() < p.view.AcceptUntil:
-		p.lag.lasts, p.lag.endedAt = false, s.w.now
-	case s.w.now-p.lag.advancedAt > longestFetch:
-		p.lag.lasts = false
-	case p.hasOldLock() && p.locked.Seq < s.w.record.tip().Seq && limits.siteLinks < limits.links && s.overloaded():
-		p.lag.lasts = true
-	}
-}
-
 // causeOfRefusal returns what explains a needless refusal.
 func (s *service) causeOfRefusal(owner *process, refusal *api.Error) Cause {
 	w := s.w
@@ -88,19 +59,8 @@ func (s *service) causeOfRefusal(owner *process, refusal *api.Error) Cause {
 		return (p == owner.locked || p.parent == owner.locked) && s.isThin(p.Proposer()) &&
 			w.now-p.proposedAt < recoveryLimit && w.record.lockedFor(p.Seq) < chain.PartialInterval
 	}
-	switch {
-	case !owner.hasOldLock():
-	case owner.lag.lasts:
-		return SlowCatchUp
-	case refusal.Code == api.CodeCutOff && s.shrunk() && slices.ContainsFunc(w.record.proposals, holdsUp):
+	if owner.hasOldLock() && refusal.Code == api.CodeCutOff && s.shrunk() && slices.ContainsFunc(w.record.proposals, holdsUp) {
 		return ThinProposer
 	}
 	return unexplained
-}
-
-// hasJustCaughtUp reports whether a lag has ended too lately for a payment through that lane to be final everywhere.
-func (w *world) hasJustCaughtUp() bool {
-	return slices.ContainsFunc(w.validators, func(v *validator) bool {
-		return v.process != nil && v.process.lag.endedAt != 0 && w.now-v.process.lag.endedAt < recoveryLimit
-	})
 }

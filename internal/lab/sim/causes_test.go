@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"maps"
 	"testing"
 	"time"
 
@@ -9,81 +8,6 @@ import (
 	"kestrel/chain"
 	"kestrel/internal/protocol/recovery"
 )
-
-// overloadSites makes the phase that is under way an overload of the sites' links, and returns the call that undoes that.
-func overloadSites(w *world) (undo func()) {
-	phase := &w.scenario.phases[w.scenario.phaseAt(w.now)]
-	w.scenario.limits.siteLinks, phase.capacity = 1, 1
-	return func() { phase.capacity = 0 }
-}
-
-func TestASlowCatchUpExplainsOnlyItsOwnRefusals(t *testing.T) {
-	t.Parallel()
-	for name, c := range map[string]struct {
-		// before is called while the validator falls behind, and after once the overload is over.
-		before, after func(w *world, p *process)
-		explained     bool
-	}{
-		"it is catching up":      {explained: true},
-		"there was no overload":  {before: func(w *world, _ *process) { w.scenario.phases[w.scenario.phaseAt(w.now)].capacity = 0 }},
-		"the machines were full": {before: func(w *world, _ *process) { w.scenario.limits.siteLinks = w.scenario.limits.links }},
-		"it is not behind":       {before: func(w *world, p *process) { p.locked = w.record.tip() }},
-		"it gets no further":     {after: func(w *world, p *process) { p.lag.advancedAt = w.now - longestFetch - ms }},
-		"its lane has opened":    {after: func(_ *world, p *process) { p.view.AcceptUntil += time.Second }},
-		"it has closed the lane": {after: func(_ *world, p *process) { p.view.AcceptUntil = 0 }},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			left := meddle(func(w *world) {
-				p, undo := w.validators[0].process, overloadSites(w)
-				p.view.AcceptUntil = p.steady()
-				if p.locked = w.record.origin(); c.before != nil {
-					c.before(w, p)
-				}
-				w.service.noteLag(p, true)
-				if undo(); c.after != nil {
-					c.after(w, p)
-				}
-				w.service.noteLag(p, false)
-				w.service.answered(p, shopper, &api.Error{Code: api.CodeCutOff})
-			}).MissesBeyond(SlowCatchUp)
-			if (left[NeedlessRefusal] == 0) != c.explained {
-				t.Errorf("got %v", left)
-			}
-		})
-	}
-}
-
-func TestASlowCatchUpExplainsALateRecoveryOnlyIfAllElseFollows(t *testing.T) {
-	t.Parallel()
-	for name, c := range map[string]struct {
-		lag lag
-		// The judge looks again so much later, if that is not 0.
-		again time.Duration
-		want  map[Miss]int
-	}{
-		"it has just caught up":    {lag: lag{endedAt: 3 * time.Second}},
-		"the rest does not follow": {lag: lag{endedAt: 3 * time.Second}, again: recoveryLimit, want: map[Miss]int{NoRecovery: 1}},
-		"it is still behind":       {lag: lag{lasts: true}, want: map[Miss]int{NoRecovery: 1}},
-		"nobody was behind":        {want: map[Miss]int{NoRecovery: 1}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			result := meddle(func(w *world) {
-				now, p := w.now, w.validators[0].process
-				p.lag, w.healAt, w.calm.goal = c.lag, now-convergeLimit-ms, &partial{Header: chain.Header{Seq: 1000}}
-				if w.checkConvergence(); c.again != 0 {
-					w.now += c.again
-					w.checkConvergence()
-					w.now = now
-				}
-			})
-			if left := result.MissesBeyond(SlowCatchUp); result.Misses[NoRecovery] == 0 || !maps.Equal(left, c.want) {
-				t.Errorf("got %v, of %v", left, result.Misses)
-			}
-		})
-	}
-}
 
 func TestAThinProposerExplainsOnlyTheRefusalsThatWaitForIt(t *testing.T) {
 	t.Parallel()

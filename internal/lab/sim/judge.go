@@ -182,9 +182,6 @@ func (p *process) checkStep(view consensus.View) {
 	if view.Counts.Failovers > before.Counts.Failovers && w.now > warmUp && !w.mayFailOver() {
 		w.miss(NeedlessTakeover, "%s takes over from a healthy proposer", p.name)
 	}
-	if w.service != nil {
-		w.service.noteLag(p, p.locked != wasLocked)
-	}
 	w.chainClock.check(p)
 	p.noteMoments(before, wasLocked)
 }

@@ -115,30 +115,17 @@ func TestKnownIssueRefusalsAndWaitsAfterAChange(t *testing.T) {
 	}
 }
 
-// These seeds once showed a late verdict and a needless refusal. The judge once blamed a paused validator in 332.
+// These seeds once showed a late verdict, a needless refusal, and a validator that stayed behind. The judge once blamed a paused validator in 332.
 func TestSeedsThatOnceBrokeAPromiseKeepThemAll(t *testing.T) {
 	if testing.Short() || raceDetector {
 		t.Skip("it simulates busy networks")
 	}
 	t.Parallel()
-	for seed, weather := range map[uint64]Weather{34: loadedCrashes, 2144: AnyWeather, 332: stormyAnchors} {
+	for seed, weather := range map[uint64]Weather{34: loadedCrashes, 2144: AnyWeather, 32: siteOverload, 332: stormyAnchors} {
 		if result := Run(seed, weather, nil); result.Violation != nil {
 			t.Errorf("seed %d: %v", seed, result.Violation)
 		}
 	}
-}
-
-// This seed kept every promise in 0.3.0, and belongs in the test above once it does so again.
-func TestKnownIssueALaggardAtAThinSiteKeepsItsLaneClosed(t *testing.T) {
-	if testing.Short() || raceDetector {
-		t.Skip("it simulates a busy network")
-	}
-	t.Parallel()
-	result := Run(32, siteOverload, nil)
-	if rest := result.MissesBeyond(SlowCatchUp); len(rest) > 0 {
-		t.Errorf("%v without a known cause, of\n%v", rest, result.Violation)
-	}
-	knownissue.Expect(t, "it refuses long after the overload", result.Violation != nil)
 }
 
 func TestKnownIssueAThinProposerClosesEveryLane(t *testing.T) {
