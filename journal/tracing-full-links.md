@@ -29,6 +29,28 @@ With that seed's network and 60 other draws of the dice, 01de7036 refused needle
 A cure in catching up or in the election would draw all seeds again, and needs a whole scorecard. A higher allowance for the kind of miss would hide any other cause.
 So the judge still counts and reports these misses, and names the cause. Each of the two seeds is now an expected failure, for its own cause alone, and no other seed is excused. That is looser than before, when both had to pass.
 
+## Trying cures for the slow catch-up
+
+This came after the section above. Each row is the network of seed 32 with the same 60 draws of the dice. A draw has no recovery if all is not well 12 s after the calm begins.
+
+| change | no recovery | draws with needless refusals | such refusals | seed 32 |
+|---|---|---|---|---|
+| none | 17 | 34 | 7,446 | fails |
+| no `fullLinkRest` | 18 | 34 | 7,314 | fails |
+| no wait for a neighbour that has failed us | 20 | 34 | 7,857 | fails |
+| neither | 12 | 34 | 7,394 | fails |
+| neither, and a window of at least 128 KB | 16 | 41 | 9,587 | fails |
+| neither, and always in brief | 0 | 27 | 2,836 | passes |
+| always in brief | 0 | 28 | 3,464 | passes |
+| **in brief once a request meets a queue with the window at its least** | 0 | 29 | 3,779 | passes |
+
+Both suspects were wrong guesses. They make the pauses, but without them the way is still too slow: an answer of two whole partial blocks takes about 300 ms, in which the chain grows by three.
+A wider window does not help, and fewer bytes do. I did not separate the link's bandwidth from TCP's window after its losses, and did not try another `idleTimeout`, which never ran out in seed 32.
+
+I chose the last row, because it leaves a free link as it was. Its cost is that such a validator fetches the sub-blocks afterwards, and answers `pruned` for them until then. I did not measure that.
+It is only part of a cure: 29 draws still refuse needlessly, and every row has one draw with a drop. A like rule did nothing for `thin-busy`, as the next section says. No whole scorecard has been run with it.
+Nothing was tried for the thin proposer.
+
 ## Tried, and not kept
 
 - **A lane that has shut, on links that are otherwise calm, forgets its capacity.** That cured seeds 78 and 84. But of 400 seeds of `thin-uplinks`, those with a drop fell only from 14 to 10,
