@@ -71,41 +71,59 @@ func newStocked(t *testing.T, version chain.Protocol) *archiving {
 	return a
 }
 
-// sweep runs the cases on a young folder, whose database has one table, and on an old one. Each leaves one good copy of the history:
-// in the bucket, on the disk, or at the seed. The archive must give no wrong answer meanwhile, and must verify in the end.
-func sweep(t *testing.T, hasBucket bool, mirror func(*buckettest.Fake) bucket.Bucket, cases func(*damageSweep)) {
-	for age, runs := range map[string][]int{"young": {65, 5}, "old": {70, 70, 20}} {
-		memnet.Run(t, age, func(t *testing.T) {
-			s := &damageSweep{archiving: newStocked(t, chain.LatestProtocol), random: rand.New(rand.NewPCG(*damageSeed, 0)), data: t.TempDir()}
-			if hasBucket {
-				s.bucket = new(buckettest.Fake)
-			}
-			for _, blocks := range runs {
-				s.paid = append(s.paid, s.payApart(blocks)...)
-				s.save(s.data, 0)
-			}
-			if s.mirror = mirror; hasBucket {
-				s.bucket.Age(48 * time.Hour) // so that the next saves delete all that they replace
-			}
-			cases(s)
-		})
-	}
+// The blocks between the saves of a young folder, whose database has one table, and of an old one.
+var youngFolder, oldFolder = []int{65, 5}, []int{70, 70, 20}
+
+// sweep runs the cases on a folder. Each leaves one good copy of the history: in the bucket, on the disk, or at the seed.
+// The archive must give no wrong answer meanwhile, and must verify in the end.
+// A sweep takes minutes under the race detector, so each is a test of its own.
+func sweep(t *testing.T, runs []int, hasBucket bool, mirror func(*buckettest.Fake) bucket.Bucket, cases func(*damageSweep)) {
+	memnet.Test(t, func(t *testing.T) {
+		s := &damageSweep{archiving: newStocked(t, chain.LatestProtocol), random: rand.New(rand.NewPCG(*damageSeed, 0)), data: t.TempDir()}
+		if hasBucket {
+			s.bucket = new(buckettest.Fake)
+		}
+		for _, blocks := range runs {
+			s.paid = append(s.paid, s.payApart(blocks)...)
+			s.save(s.data, 0)
+		}
+		if s.mirror = mirror; hasBucket {
+			s.bucket.Age(48 * time.Hour) // so that the next saves delete all that they replace
+		}
+		cases(s)
+	})
 }
 
-func TestNoDamageToAnArchivesDiskLosesHistory(t *testing.T) {
-	sweep(t, true, nil, (*damageSweep).files)
+func TestNoDamageToAYoungArchivesDiskLosesHistory(t *testing.T) {
+	sweep(t, youngFolder, true, nil, (*damageSweep).files)
 }
 
-func TestNoDamageToABucketLosesHistory(t *testing.T) { sweep(t, true, nil, (*damageSweep).objects) }
+func TestNoDamageToAnOldArchivesDiskLosesHistory(t *testing.T) {
+	sweep(t, oldFolder, true, nil, (*damageSweep).files)
+}
 
-func TestNoDamageLosesHistoryOfAnArchiveWithoutABucket(t *testing.T) {
-	sweep(t, false, nil, (*damageSweep).files)
+func TestNoDamageToAYoungBucketLosesHistory(t *testing.T) {
+	sweep(t, youngFolder, true, nil, (*damageSweep).objects)
+}
+
+func TestNoDamageToAnOldBucketLosesHistory(t *testing.T) {
+	sweep(t, oldFolder, true, nil, (*damageSweep).objects)
+}
+
+func TestNoDamageLosesHistoryOfAYoungArchiveWithoutABucket(t *testing.T) {
+	sweep(t, youngFolder, false, nil, (*damageSweep).files)
+}
+
+func TestNoDamageLosesHistoryOfAnOldArchiveWithoutABucket(t *testing.T) {
+	sweep(t, oldFolder, false, nil, (*damageSweep).files)
 }
 
 func TestNoDamageLosesHistoryOnSeaweedFS(t *testing.T) {
 	mirror := buckettest.StartSeaweed(t).Mirrors()
-	t.Run("disk", func(t *testing.T) { sweep(t, true, mirror, (*damageSweep).files) })
-	t.Run("bucket", func(t *testing.T) { sweep(t, true, mirror, (*damageSweep).objects) })
+	for age, runs := range map[string][]int{"young": youngFolder, "old": oldFolder} {
+		t.Run(age+" disk", func(t *testing.T) { sweep(t, runs, true, mirror, (*damageSweep).files) })
+		t.Run(age+" bucket", func(t *testing.T) { sweep(t, runs, true, mirror, (*damageSweep).objects) })
+	}
 }
 
 var numbers = regexp.MustCompile(`0x[0-9a-f]+|[0-9]+`)
