@@ -28,7 +28,11 @@ func TestARowIsCalledDeclinedOnlyOnceAnInterruptedRunCannotPayIt(t *testing.T) {
 			memnet.Run(t, fmt.Sprint(version, name), func(t *testing.T) {
 				f := startForgetfulIn(t, version, 1000, rpc.Limits{})
 				payout := client.Payout{ID: dated("May"), Rows: []client.PayoutRow{{Payee: chain.Address{9}, Amount: 1}}}
-				must(t, errorOf(f.Submit(f.ctx, f.Cluster.Act(0, &chain.SetReserve{Reserve: 1000}))))
+				var raise, lower *chain.Act
+				f.BetweenSteps(func() {
+					raise, lower = f.Cluster.Act(0, &chain.SetReserve{Reserve: 1000}), f.Cluster.Act(1, &chain.SetReserve{})
+				})
+				must(t, errorOf(f.Submit(f.ctx, raise)))
 				held := f.holdBack(func(ctx context.Context, c *client.Client) error {
 					return errorOf(c.PayOut(ctx, f.AccountKeys[0], payout))
 				})
@@ -41,7 +45,7 @@ func TestARowIsCalledDeclinedOnlyOnceAnInterruptedRunCannotPayIt(t *testing.T) {
 				if time.Sleep(2 * time.Second); !c.meanwhile {
 					run.Wait()
 				}
-				must(t, errorOf(f.Submit(f.ctx, f.Cluster.Act(1, &chain.SetReserve{}))))
+				must(t, errorOf(f.Submit(f.ctx, lower)))
 				f.letGo(held)
 				run.Wait()
 				equal(t, results[0].State, c.want)

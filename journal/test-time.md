@@ -96,3 +96,26 @@ All but the first and the last ran a commit at which one planted bug no longer a
 All three pass at the later commit. That does not explain one failure of the validator's tests in the run of 144 s.
 The warm run spent 27 s on set-ups, and 201, 78 and 233 s on the stages. The steps for the release were added afterwards.
 The last stage waits for the end-to-end tests (228 s) and the audit (222 s), so they are the next to shorten.
+
+## An attempt at twelve minutes
+
+At 01de7036 the run took 25 to 32 minutes. Each step now reports its processor time, and the run ends with a table of the steps. **Twelve minutes were missed.**
+At 6c13f76e, from a fresh clone with the libraries in Go's cache, the first stage needed over 14,000 processor seconds, which alone are seven and a half minutes of 32 cores:
+
+| step | processor seconds | step | processor seconds |
+|---|---|---|---|
+| `bubbles` | 5,735 | `race` | 775 |
+| `simulate` | 3,532 | `model`, `lint`, `compile` | about 460 each |
+| `fuzz` | 1,721 | the other six | 846 |
+
+That run took 1,056 s, while other work used about a third of the cores.
+
+| change | result |
+|---|---|
+| The tests on a virtual clock join the computing, whose other steps get a lower priority. | One stage fewer |
+| The race detector is left out of the curves' library. | With the next row, three tests fell from 31, 17 and 31 s to 17, 3 and 21 |
+| It is left out of SQLite and the compression too. | **Failed:** false races all over, in the caches of the JSON library and of `reflect`. These libraries import `sync`, so the linker probably gave everyone their uninstrumented copy of `sync.Map`. SQLite is now spared only the checks of pointers, which were a third of one test's time |
+| The slow packages' tests get a process each, and the longest start first. | One sweep of damage still took 654 s, and ended the stage four minutes after all else. Each age of folder is now a test of its own |
+| All networks of processes run in one stage. | 262 s, but **failed:** with the machine 91% busy, a validator in `TestEachKindOfFault` took its own slowness for a thin link, backed off, and refused 16 sends. The end-to-end tests have their stage again |
+
+What is left to try: Pebble saves a stack for every iterator under the race detector, which was 40% of one archive's test. Most of `fuzz` is probably the building of the fuzzers.
