@@ -42,12 +42,12 @@ func (f *fixture) errand(name string) errand {
 		}
 	}
 	toNewcomer := client.Capture{Hold: f.placeHold(), Amount: 40, Parts: []chain.Part{{Payee: chain.Address{9}, Amount: 1}}}
-	must(f.t, errorOf(f.Submit(f.ctx, f.Cluster.Act(0, &chain.SetReserve{Reserve: 1000}))))
+	f.setReserve(0, 1000)
 	return errand{
 		try: func(ctx context.Context, c *client.Client) error {
 			return errorOf(c.Capture(ctx, f.AccountKeys[1], nil, toNewcomer, chain.Final))
 		},
-		allow: func() { must(f.t, errorOf(f.Submit(f.ctx, f.Cluster.Act(1, &chain.SetReserve{})))) },
+		allow: func() { f.setReserve(1, 0) },
 		moved: func() bool { return f.has(f.Address(1)) > chaintest.Funds },
 	}
 }
@@ -389,4 +389,10 @@ func TestAKeyWithPayeesReadsOnlyTheFencesOfTheirCodesAtPrivateNodes(t *testing.T
 			}
 		}
 	})
+}
+
+func (f *fixture) setReserve(version uint64, reserve chain.Amount) {
+	var act *chain.Act
+	f.BetweenSteps(func() { act = f.Cluster.Act(version, &chain.SetReserve{Reserve: reserve}) })
+	must(f.t, errorOf(f.Submit(f.ctx, act)))
 }

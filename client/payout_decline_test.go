@@ -28,11 +28,7 @@ func TestARowIsCalledDeclinedOnlyOnceAnInterruptedRunCannotPayIt(t *testing.T) {
 			memnet.Run(t, fmt.Sprint(version, name), func(t *testing.T) {
 				f := startForgetfulIn(t, version, 1000, rpc.Limits{})
 				payout := client.Payout{ID: dated("May"), Rows: []client.PayoutRow{{Payee: chain.Address{9}, Amount: 1}}}
-				var raise, lower *chain.Act
-				f.BetweenSteps(func() {
-					raise, lower = f.Cluster.Act(0, &chain.SetReserve{Reserve: 1000}), f.Cluster.Act(1, &chain.SetReserve{})
-				})
-				must(t, errorOf(f.Submit(f.ctx, raise)))
+				f.setReserve(0, 1000)
 				held := f.holdBack(func(ctx context.Context, c *client.Client) error {
 					return errorOf(c.PayOut(ctx, f.AccountKeys[0], payout))
 				})
@@ -45,7 +41,7 @@ func TestARowIsCalledDeclinedOnlyOnceAnInterruptedRunCannotPayIt(t *testing.T) {
 				if time.Sleep(2 * time.Second); !c.meanwhile {
 					run.Wait()
 				}
-				must(t, errorOf(f.Submit(f.ctx, lower)))
+				f.setReserve(1, 0)
 				f.letGo(held)
 				run.Wait()
 				equal(t, results[0].State, c.want)
