@@ -8,8 +8,8 @@ import (
 	"kestrel/api"
 )
 
-// crowd returns flows of purchases that have been refused before.
-func crowd(load float64) []*flow {
+// returning returns flows of purchases that have been refused before.
+func returning(load float64) []*flow {
 	flows := even(load)
 	for _, f := range flows {
 		f.age = 5 * time.Second
@@ -18,7 +18,7 @@ func crowd(load float64) []*flow {
 }
 
 func TestAHiccupRefusesNoShopperWhileOnlyOthersAreTooMany(t *testing.T) {
-	for name, others := range map[string][]*flow{"a returning crowd": crowd(3), "a bulk payer": {{rate: 3 * capacity, bulk: true}}} {
+	for name, others := range map[string][]*flow{"a returning crowd": returning(3), "a bulk payer": {{rate: 3 * capacity, bulk: true}}} {
 		m, shoppers := newModel(), even(0.2)
 		m.run(5*time.Second, even(4)...)
 		flows := slices.Concat(others, shoppers)

@@ -140,7 +140,7 @@ func (d *Door) Observe(acceptUntil time.Duration, measure func(*Limiter) health.
 		defer d.mu.Unlock()
 		load := measure(&d.limiter)
 		resumes = d.limiter.Observe(now, load, now < acceptUntil)
-		d.overloaded.Store(d.limiter.isOverloaded(now))
+		d.overloaded.Store(d.limiter.shortage.isOverload(now))
 		d.observedAt, d.newExpiry = now, (load.Slot - 1).Start().Add(chain.DefaultLifetime)
 	}
 	return resumes

@@ -56,7 +56,7 @@ func TestAfterARushOldPurchasesGetOnlyTheTimeThatNewOnesLeave(t *testing.T) {
 		admitted := false
 		d := Door{Now: func() time.Duration { return time.Minute }, Check: func(Caller) bool { admitted = true; return true }}
 		d.Observe(time.Hour, func(*Limiter) health.Load { return health.Load{Slot: slot, Backlog: test.backlog} })
-		if d.limiter.refusingUntil = time.Hour; test.afterRush {
+		if d.limiter.shortage.refuse(0, time.Hour); test.afterRush {
 			d.limiter.excess = excess{refused: 5000, admitted: 1000, returning: 2000}
 		}
 		purchase := chain.Purchase{Amount: 1, Expiry: chain.ExpiryAt(slot.Start().Add(test.left))}
@@ -68,7 +68,9 @@ func TestAfterARushOldPurchasesGetOnlyTheTimeThatNewOnesLeave(t *testing.T) {
 }
 
 func TestRefusalsOfShortLivedPurchasesDoNotKeepEachOtherGoing(t *testing.T) {
-	l := Limiter{excess: excess{refused: 5000, admitted: 1000, returning: 2000}, refusingUntil: memory, crowdedUntil: time.Hour}
+	l := Limiter{excess: excess{refused: 5000, admitted: 1000, returning: 2000}}
+	l.shortage.refuse(0, memory)
+	l.shortage.blame(time.Hour, crowd)
 	for now := observeInterval; now < time.Minute; now += observeInterval {
 		l.Observe(now, health.Load{Backlog: 100 * ms}, true)
 		if refusal, _ := l.Decide(now, Request{LaneOpen: true, Age: time.Second}); refusal == nil {

@@ -387,7 +387,7 @@ func TestALaneThatGotNoProcessorForAMomentWaitsLongerBeforeItSaysCutOff(t *testi
 		var l Limiter
 		l.Observe(time.Minute, health.Load{}, true)
 		refused, wokeAt := false, time.Minute+stall
-		l.Hold(time.Minute, chain.Address{}, func(refusal *api.Error) { refused = refusal != nil || !l.wasOpen }) // a closed lane would refuse it
+		l.Hold(time.Minute, chain.Address{}, func(refusal *api.Error) { refused = refusal != nil || !l.contact.open }) // a closed lane would refuse it
 		for since := time.Duration(0); since <= 400*ms; since += 20 * ms {
 			for _, resume := range l.Observe(wokeAt+since, health.Load{Unconfirmed: 600*ms - since}, since >= 200*ms) {
 				resume()
