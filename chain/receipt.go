@@ -145,4 +145,14 @@ func ReceiptsRoot(receipts []Receipt) Hash { return Fold(Leaves(receipts)) }
 type Frame struct {
 	Header   Header
 	Receipts []Receipt
+	// Places is nil unless the frame has only some of the receipts, and then has the index of each in the partial block.
+	Places []uint32
+}
+
+// Place returns the index in the partial block of the frame's receipt n.
+func (f *Frame) Place(n int) int {
+	if f.Places == nil {
+		return n
+	}
+	return int(f.Places[n])
 }

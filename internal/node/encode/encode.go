@@ -103,7 +103,7 @@ func ReceiptAt(b []byte, r *chain.Receipt, frame *chain.Frame, index int) []byte
 	b = appendNumber(b, `,"seq":`, frame.Header.Seq)
 	b = appendNumber(b, `,"block":`, frame.Header.Block)
 	b = appendNumber(b, `,"part":`, uint64(frame.Header.Part))
-	b = appendNumber(b, `,"index":`, uint64(index))
+	b = appendNumber(b, `,"index":`, uint64(frame.Place(index)))
 	return append(appendNumber(b, `,"time":`, uint64(api.TimeOf(frame.Header.Slot))), '}')
 }
 

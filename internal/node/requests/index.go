@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/state/replica"
 )
@@ -18,10 +19,24 @@ import (
 // keptTables covers a request's lifetime, and a till that returns a minute and a half after that.
 const keptTables = uint64((chain.MaxLifetime + 90*time.Second) / chain.PartialInterval)
 
+// Blocks is a node's chain, as in [replica.Blocks].
+type Blocks interface {
+	Changed() <-chan struct{}
+	Tips() replica.Tips
+	Header(seq uint64) (*chain.Header, error)
+	Frame(seq uint64) (*chain.Frame, error)
+	StartBefore(chain.Slot) uint64
+}
+
+// Payments returns the receipt that has this index in what Blocks.Frame gives.
+type Payments interface {
+	ReceiptAt(in chain.Position, index int) (*api.Receipt, error)
+}
+
 // An Index holds the tables. It is safe for concurrent use.
 type Index struct {
-	blocks   *replica.Blocks
-	payments *replica.Payments
+	blocks   Blocks
+	payments Payments
 	records  Records
 	seed     maphash.Seed
 	// Questions about old requests have a cache of their own, so that they neither displace nor delay the tills'.
@@ -44,7 +59,7 @@ func (c *cache) get(seq uint64, hash chain.Hash) *table {
 func (c *cache) put(t *table) { c.tables[t.at.Seq%keptTables].Store(t) }
 
 // NewIndex returns an empty index. A [Watcher] keeps it up to date.
-func NewIndex(blocks *replica.Blocks, payments *replica.Payments, records Records) *Index {
+func NewIndex(blocks Blocks, payments Payments, records Records) *Index {
 	x := &Index{blocks: blocks, payments: payments, records: records, seed: maphash.MakeSeed()}
 	x.recent.loading, x.old.loading = make(chan struct{}, 1), make(chan struct{}, 1)
 	return x

@@ -1,12 +1,10 @@
 package requests
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
 	"kestrel/chain"
-	"kestrel/internal/state/replica"
 )
 
 // A lasting request's payment is in the ledger, so no search has to read its lifetime. The tables only tell of its latest declines.
@@ -14,25 +12,22 @@ import (
 // declinesRecalled is how far back those go, which covers a till's pause between two questions.
 const declinesRecalled = chain.Slot(10 * time.Second / chain.SlotDuration)
 
-// Records reads the ledger, as [replica.Reader] does.
+// Records tells how requests have ended, as [replica.Reader] does.
 type Records interface {
-	Record(chain.RecordKey, chain.Level) (chain.Record, bool, chain.Position)
+	RequestPayment(*chain.Request) (_ chain.ID, seq uint64, _ error)
+	Cancellation(*chain.Request, chain.Level) chain.ID
 }
 
-// withRecorded replaces any payment that a walk has found with the ledger's.
+// withRecorded replaces any payment that a walk has found with the recorded one.
 func (s *Search) withRecorded(found attempts) (attempts, error) {
-	record, paid, _ := s.index.records.Record(s.request.RecordKey(), chain.Provisional)
-	if !paid {
-		if s.index.blocks.Tips().Shown.Slot.Second() >= s.request.ForgottenAt() {
-			return nil, fmt.Errorf("the request expired so long ago that its record is %w", replica.ErrPruned)
-		}
-		return slices.DeleteFunc(found, func(a attempt) bool { return a.paid }), nil
-	}
-	payment, receipt, err := s.request.PaymentIn(&record)
-	if err != nil {
+	switch id, seq, err := s.index.records.RequestPayment(&s.request); {
+	case err != nil:
 		return nil, err
+	case id == chain.ID{}:
+		return slices.DeleteFunc(found, func(a attempt) bool { return a.paid }), nil
+	default:
+		return attempts{{id, seq, true}}, nil
 	}
-	return attempts{{receipt.ID, payment.Seq, true}}, nil
 }
 
 func (s *Search) recordedUntil(base *chain.Header) (Result, error) {

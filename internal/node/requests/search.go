@@ -109,12 +109,9 @@ func (s *Search) LookUntil(ctx context.Context, base *chain.Header) (Result, err
 	return result, nil
 }
 
-// cancellation reads the ledger, which knows of one until the request expires.
 func (s *Search) cancellation() (locked chain.ID) {
-	key := s.request.CancelKey()
-	if _, s.cancelled, _ = s.index.records.Record(key, chain.Provisional); s.cancelled {
-		record, _, _ := s.index.records.Record(key, chain.Locked)
-		copy(locked[:], record.Value)
+	if s.cancelled = s.index.records.Cancellation(&s.request, chain.Provisional) != (chain.ID{}); s.cancelled {
+		locked = s.index.records.Cancellation(&s.request, chain.Locked)
 	}
 	return locked
 }

@@ -29,7 +29,7 @@ func (c *call) absence(p *api.AbsenceParams) *api.Error {
 	if kept != nil {
 		return c.detach(briefWait, func(context.Context) *api.Error { return c.replyAbsence(kept.ProveAbsence(claim)) })
 	}
-	pending, err := c.server.Replica.Absences.Prove(claim)
+	pending, err := c.server.full.Absences.Prove(claim)
 	if err != nil {
 		return c.unreadable(err)
 	}

@@ -18,19 +18,19 @@ func (c *call) checkAuthority(payment *chain.Payment) *api.Error {
 			return refusal
 		}
 	}
-	denial := c.server.Replica.Authority(payment)
+	denial := c.server.full.Authority(payment)
 	if denial == 0 {
 		return nil
 	}
 	// An earlier send of this very purchase may be what has used up the budget, or changed the keys.
-	switch known, err := c.server.Replica.Payments.Payment(payment.ID, 0, false); {
+	switch known, err := c.server.full.Payments.Payment(payment.ID, 0, false); {
 	case err == nil && known.Receipt != nil:
 		return nil
 	case errors.Is(err, replica.ErrOfParent): // The payment names this chain, where it has not executed.
 	case err != nil && payment.Kind().Expires():
 		return refuse(c.unreadable(err))
 	case err != nil:
-		if payer, _, _ := c.server.Replica.Account(payment.Payer, chain.Provisional); payment.Nonce < payer.Nonce {
+		if payer, _, _ := c.server.full.Account(payment.Payer, chain.Provisional); payment.Nonce < payer.Nonce {
 			return refuse(c.unreadable(err))
 		}
 	}
@@ -52,7 +52,7 @@ func (c *call) checkCaseSigners(act *chain.Act) *api.Error {
 	if _, onCase := chain.CaseOf(act.Change); !onCase {
 		return nil
 	}
-	state, _ := c.server.Replica.Governance(chain.Provisional)
+	state, _ := c.server.full.Governance(chain.Provisional)
 	if err := state.Authorize(act); err != nil {
 		return api.Refusef(api.CodeActUnauthorized, "%v", err)
 	}

@@ -28,7 +28,7 @@ func (c *call) balance(p *balanceParams) *api.Error {
 		c.charge(proofCost)
 	}
 	return c.notBefore(p.NotBefore, level, func() *api.Error {
-		standing, amount, position := c.server.Replica.Standing(*p.Account, level)
+		standing, amount, position := c.server.full.Standing(*p.Account, level)
 		balance := api.Balance{Account: *p.Account, Balance: amount, Held: standing.Held, Flags: standing.Flags, Level: level, AsOf: c.asOf(position)}
 		if p.Proof {
 			return c.prove(balance)
@@ -38,7 +38,7 @@ func (c *call) balance(p *balanceParams) *api.Error {
 }
 
 func (c *call) prove(unproven api.Balance) *api.Error {
-	pending, err := c.server.Replica.ProveBalance(unproven.Account)
+	pending, err := c.server.full.ProveBalance(unproven.Account)
 	if errors.Is(err, replica.ErrNotFound) {
 		return c.reply(unproven) // The state tree cannot show that an account is absent.
 	} else if err != nil {

@@ -26,7 +26,7 @@ func (c *call) balances(p *api.BalancesParams) *api.Error {
 	}
 	c.charge(len(p.Accounts) / api.BalancesPerCall)
 	return c.notBefore(p.NotBefore, chain.Final, func() *api.Error {
-		owned, position := c.server.Replica.Owned(p.Accounts)
+		owned, position := c.server.full.Owned(p.Accounts)
 		return c.reply(api.Balances{Owned: owned, AsOf: c.asOf(position)})
 	})
 }

@@ -73,7 +73,7 @@ func (c *call) history(p *api.EpochsParams) *api.History {
 	if !p.History {
 		return nil
 	}
-	h := c.server.Replica.History.Holdings()
+	h := c.server.full.History.Holdings()
 	if h.Holes != 0 && h.Holes == h.Lost.Hash { // Others may have what it has not given up.
 		h.Bodies.All = h.ButHoles
 	}

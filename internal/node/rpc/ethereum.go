@@ -42,7 +42,7 @@ func newEthereum(s *server) *ethereum {
 		return h.Lane, h.current()
 	}
 	return &ethereum{
-		Service: eth.New(eth.Config{Network: s.network, Replica: s.Replica, Health: health, Submit: s.submit, NextNonce: s.NextNonce, Absent: s.Absent}),
+		Service: eth.New(eth.Config{Network: s.network, Replica: s.full, Health: health, Submit: s.submit, NextNonce: s.NextNonce, Absent: s.Absent}),
 		calls:   make(limit.Semaphore, mostEthereumCalls), watchers: map[*session]map[string]*watcher{},
 	}
 }

@@ -12,7 +12,7 @@ import (
 // The same goes for a node that cannot follow the latest epoch.
 type haltingNode struct {
 	Node
-	replica *replica.Reader
+	replica *replica.Chain
 }
 
 // Health implements Node.

@@ -118,7 +118,7 @@ func offeredLane(network *chain.Network, nearest chain.Validator) chain.Validato
 }
 
 func (c *call) governance(*struct{}) *api.Error {
-	state, at := c.server.Replica.Governance(chain.Final)
+	state, at := c.server.full.Governance(chain.Final)
 	return c.reply(api.Governance{Governance: state, AsOf: c.asOf(at)})
 }
 
@@ -132,7 +132,7 @@ func (c *call) act(p *api.ActParams) *api.Error {
 	if refusal != nil {
 		return refusal
 	}
-	find := c.server.Replica.Payments.Act
+	find := c.server.full.Payments.Act
 	if kept != nil {
 		find = kept.Act
 	}

@@ -27,14 +27,14 @@ func (c *call) records(p *api.RecordsParams) *api.Error {
 	}
 	c.charge(len(p.Keys) / keysPerCall)
 	return c.notBefore(p.NotBefore, level, func() *api.Error {
-		records, position := c.server.Replica.Records(p.Keys, level)
+		records, position := c.server.full.Records(p.Keys, level)
 		records = slices.DeleteFunc(records, func(r chain.Record) bool {
 			return r.Key.Table() == chain.PayoutRowTable && p.Owner != chain.Address{} && r.Owner != p.Owner
 		})
 		if !p.Proof || len(records) == 0 {
 			return c.reply(api.Records{Records: records, Level: level, AsOf: c.asOf(position)})
 		}
-		pending, err := c.server.Replica.ProveRecord(p.Keys[0])
+		pending, err := c.server.full.ProveRecord(p.Keys[0])
 		if err != nil {
 			return c.unreadable(err)
 		}

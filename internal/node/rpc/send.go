@@ -26,7 +26,7 @@ func (c *call) send(p *api.SendParams) *api.Error {
 
 // offer returns a refusal only if the payment has not been submitted.
 func (c *call) offer(payment *chain.Payment, p *api.SendParams) *api.Error {
-	if refusal := c.shed(payment); refusal != nil && !c.server.Replica.Payments.MayBeSettled(payment.ID) {
+	if refusal := c.shed(payment); refusal != nil && !c.server.full.Payments.MayBeSettled(payment.ID) {
 		return refusal
 	}
 	q := question{id: payment.ID, level: p.Wait, proof: p.Proof, timeoutMS: p.TimeoutMS, ignoreParents: true}
@@ -36,7 +36,7 @@ func (c *call) offer(payment *chain.Payment, p *api.SendParams) *api.Error {
 		c.charge(more)
 	}
 	// The look-up comes before any check: a purchase that has executed gets its receipt, whatever has changed since.
-	known, err := c.server.Replica.Payments.Payment(payment.ID, 0, false)
+	known, err := c.server.full.Payments.Payment(payment.ID, 0, false)
 	if errors.Is(err, replica.ErrOfParent) { // Unlike an id, a payment names its chain.
 		known.State, err = api.StateExpired, nil
 	}
@@ -137,7 +137,7 @@ func (c *call) checkPayment(payment *chain.Payment) *api.Error {
 		return nil
 	}
 	exceeds := func(level chain.Level) bool {
-		state, _ := c.server.Replica.Governance(level)
+		state, _ := c.server.full.Governance(level)
 		return payment.Amount > state.Ceiling()
 	}
 	if !exceeds(chain.Provisional) {

@@ -18,6 +18,7 @@ import (
 	"kestrel/internal/node/requests"
 	"kestrel/internal/node/stream"
 	"kestrel/internal/node/transit"
+	"kestrel/internal/state/replica"
 	"kestrel/internal/transport/socket"
 )
 
@@ -26,6 +27,9 @@ const farewell = 500 * time.Millisecond
 
 type server struct {
 	Config
+	// Replica is the part of Config.Replica or Config.Sliced that both have. full is nil on a sliced node.
+	Replica holdings
+	full    *replica.Reader
 	// stopping ends with the server. Work that outlives one request hangs from it.
 	stopping    context.Context
 	network     *chain.Network
@@ -81,14 +85,15 @@ func Serve(ctx context.Context, listener net.Listener, c Config) error {
 }
 
 func newServer(ctx context.Context, c Config) *server {
-	c.Limits, c.Node = c.Limits.withDefaults(), haltingNode{c.Node, c.Replica}
+	held, index := c.holdings()
+	c.Limits, c.Node = c.Limits.withDefaults(), haltingNode{c.Node, held.Chain}
 	if c.Log == nil {
 		c.Log = slog.New(slog.DiscardHandler)
 	}
 	if c.Metrics == nil {
 		c.Metrics = prometheus.NewRegistry()
 	}
-	s := &server{Config: c, stopping: ctx, network: c.Genesis.Network, detached: make(limit.Semaphore, mostDetached)}
+	s := &server{Config: c, Replica: held, full: c.Replica, stopping: ctx, network: c.Genesis.Network, detached: make(limit.Semaphore, mostDetached)}
 	s.largeRequests, s.spareRequests, s.blocks = make(limit.Semaphore, mostLargeRequests), make(limit.Semaphore, spareLargeRequests), limit.PerProcessors(2)
 	s.paths, s.bodies = make(limit.Semaphore, mostPaths), make(limit.Semaphore, mostBodies)
 	s.sends.Now, s.sends.Final = s.slot, func() chain.Slot { return s.Replica.Tip(chain.Final).Slot }
@@ -96,7 +101,7 @@ func newServer(ctx context.Context, c Config) *server {
 	s.connections, s.room, s.ethereum = newConnections(c.Limits, &s.backlogs, c.Access.List != nil), newWaitingRoom(s), newEthereum(s)
 	s.guard = newGuard(c.Access, c.Limits, &s.backlogs)
 	s.metrics = newMetrics(s)
-	s.hub, s.requests = newHub(s), requests.NewIndex(c.Replica.Blocks, c.Replica.Payments, c.Replica)
+	s.hub, s.requests = newHub(s), index
 	s.tills = requests.NewWatcher(s.requests, func() bool { return new(s.Node.Health()).current() })
 	return s
 }

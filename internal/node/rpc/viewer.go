@@ -117,7 +117,7 @@ func (s *sight) tokenCovers(account chain.Address) bool {
 func (s *sight) checkLogins(account chain.Address) (refusal *api.Error) {
 	logins, now := s.logins[account], s.server.slot().Second()
 	for i, login := range logins {
-		switch denial := s.server.Replica.CheckReader(account, login.key, now); {
+		switch denial := s.server.full.CheckReader(account, login.key, now); {
 		case now >= login.expiry:
 			refusal = api.Errorf(api.CodeUnauthorized, "%v", access.ErrLoginExpired)
 		case denial == 0:
@@ -144,7 +144,7 @@ func (s *sight) has(account chain.Address) bool {
 func (s *sight) hasFence(account chain.Address, fence chain.RecordKey) bool {
 	now := s.server.slot().Second()
 	return slices.ContainsFunc(s.logins[account], func(login checkedLogin) bool {
-		return now < login.expiry && s.server.Replica.MayReadFence(fence, login.key, now)
+		return now < login.expiry && s.server.full.MayReadFence(fence, login.key, now)
 	})
 }
 

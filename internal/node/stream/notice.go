@@ -84,7 +84,7 @@ func (n *notice) body(f *filter, matches []match) []byte {
 	return encodeInPieces(opening, matches, "", func(b []byte, piece []match) []byte {
 		var writer compact.ReceiptWriter
 		for _, m := range piece {
-			b = writer.Append(b, m.receipt(), &m.frame.Header, m.index)
+			b = writer.Append(b, m.receipt(), &m.frame.Header, m.frame.Place(m.index))
 		}
 		return b
 	})

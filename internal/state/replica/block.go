@@ -12,14 +12,34 @@ import (
 // Block returns as much of a block as is shown. It fails with ErrNotFound for one that has not
 // begun, with ErrPruned, or with ErrNoBodies if sub-blocks are wanted and store.Wholes lacks them.
 func (bs *Blocks) Block(params api.BlockParams) (api.Block, error) {
-	v := bs.published.Load()
-	first, err := bs.firstPart(v, cmp.Or(params.Number, v.tip(chain.Final).Header.Block))
+	return bs.block(params.Number, func(v *view, partial *api.Partial) error {
+		if params.Receipts {
+			frame, err := bs.frame(v, partial.Header.Seq)
+			if err != nil {
+				return err
+			}
+			partial.Receipts = frame.Receipts
+		}
+		if params.SubBlocks {
+			return bs.addBodies(partial)
+		}
+		return nil
+	})
+}
+
+// block returns the headers and certificates of a block, or for 0 of the latest final one, and lets fill add to each partial block.
+func (c *Chain) block(number uint64, fill func(*view, *api.Partial) error) (api.Block, error) {
+	v := c.published.Load()
+	first, err := c.firstPart(v, cmp.Or(number, v.tip(chain.Final).Header.Block))
 	if err != nil {
 		return api.Block{}, err
 	}
 	block := api.Block{Number: first.Block, Slot: first.Slot, AsOf: api.AsOf{Position: v.tip(chain.Provisional).Header.Position()}}
 	for seq := first.Seq; seq <= v.shown && block.Anchor == nil; seq++ {
-		partial, err := bs.partial(v, seq, params)
+		partial, err := c.partial(v, seq)
+		if err == nil {
+			err = fill(v, &partial)
+		}
 		if err != nil {
 			return api.Block{}, err
 		}
@@ -30,7 +50,7 @@ func (bs *Blocks) Block(params api.BlockParams) (api.Block, error) {
 		if block.Level != chain.Final {
 			break
 		}
-		anchor, err := bs.anchor(v, seq, seq)
+		anchor, err := c.anchor(v, seq, seq)
 		if err != nil {
 			return api.Block{}, err
 		}
@@ -40,7 +60,7 @@ func (bs *Blocks) Block(params api.BlockParams) (api.Block, error) {
 }
 
 // firstPart returns the header of a block's first partial block.
-func (bs *Blocks) firstPart(v *view, block uint64) (*chain.Header, error) {
+func (c *Chain) firstPart(v *view, block uint64) (*chain.Header, error) {
 	if block == 0 || block > v.tip(chain.Provisional).Header.Block {
 		return nil, fmt.Errorf("block %d: %w", block, ErrNotFound)
 	}
@@ -49,37 +69,25 @@ func (bs *Blocks) firstPart(v *view, block uint64) (*chain.Header, error) {
 			return &e.Header, nil
 		}
 	}
-	row, err := bs.store.Get(store.Blocks, block)
+	row, err := c.store.Get(store.Blocks, block)
 	switch {
 	case err != nil:
 		return nil, err
 	case row == nil:
 		return nil, fmt.Errorf("block %d is %w", block, ErrPruned)
 	case len(row) != 8:
-		return nil, bs.damaged(fmt.Errorf("block %d has no first partial block", block))
+		return nil, c.damaged(fmt.Errorf("block %d has no first partial block", block))
 	}
-	return bs.header(v, be.Uint64(row))
+	return c.header(v, be.Uint64(row))
 }
 
-func (bs *Blocks) partial(v *view, seq uint64, params api.BlockParams) (api.Partial, error) {
-	header, err := bs.header(v, seq)
+func (c *Chain) partial(v *view, seq uint64) (api.Partial, error) {
+	header, err := c.header(v, seq)
 	if err != nil {
 		return api.Partial{}, err
 	}
 	partial := api.Partial{Header: *header}
-	if partial.Certificate, err = bs.certificate(v, seq); err != nil {
-		return api.Partial{}, err
-	}
-	if params.Receipts {
-		frame, err := bs.frame(v, seq)
-		if err != nil {
-			return api.Partial{}, err
-		}
-		partial.Receipts = frame.Receipts
-	}
-	if params.SubBlocks {
-		err = bs.addBodies(&partial)
-	}
+	partial.Certificate, err = c.certificate(v, seq)
 	return partial, err
 }
 

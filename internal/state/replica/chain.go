@@ -138,6 +138,17 @@ func (c *Chain) anchor(v *view, from, through uint64) (chain.Anchor, error) {
 	return anchor, nil
 }
 
+// anchorAtLevel returns the anchor that proves the level which a partial block has in the view.
+func (c *Chain) anchorAtLevel(v *view, seq uint64) (_ chain.Anchor, err error) {
+	through := seq
+	if v.level(seq) == chain.Final {
+		if through, err = c.seek(v, seq, func(h *chain.Header) bool { return h.Closes }); err != nil {
+			return chain.Anchor{}, err
+		}
+	}
+	return c.anchor(v, seq, through)
+}
+
 // seek returns the first seq from this one on whose header matches. One must be shown.
 func (c *Chain) seek(v *view, seq uint64, match func(*chain.Header) bool) (uint64, error) {
 	for ; ; seq++ {

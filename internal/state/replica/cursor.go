@@ -36,17 +36,17 @@ func cursorAfter(header *chain.Header) Cursor {
 
 // Start returns the cursor just after the latest final block.
 func (fd *Feed) Start() Cursor {
-	return cursorAfter(&fd.blocks.published.Load().tip(chain.Final).Header)
+	return cursorAfter(&fd.chain.published.Load().tip(chain.Final).Header)
 }
 
 // CursorAt returns the cursor just after a locked partial block, so that the next one told
 // is seq+1. It fails with ErrNotFound if seq is not locked yet, or with ErrPruned.
 func (fd *Feed) CursorAt(seq uint64) (Cursor, error) {
-	v := fd.blocks.published.Load()
+	v := fd.chain.published.Load()
 	if seq > v.locked {
 		return Cursor{}, fmt.Errorf("locked partial block %d: %w", seq, ErrNotFound)
 	}
-	header, err := fd.blocks.header(v, seq)
+	header, err := fd.chain.header(v, seq)
 	if err != nil {
 		return Cursor{}, err
 	}

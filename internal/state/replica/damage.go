@@ -172,7 +172,7 @@ func (fd *Feed) skipDamage(v *view, c Cursor) *Step {
 		return nil
 	}
 	for seq := c.Head() + 1; seq <= v.final; seq++ {
-		header, err := fd.blocks.header(v, seq)
+		header, err := fd.chain.header(v, seq)
 		if err == nil && header.Closes {
 			return newStep(api.EventReset, header, cursorAfter(header))
 		} else if err != nil && !errors.Is(err, store.ErrUnreadable) {

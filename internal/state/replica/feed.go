@@ -12,12 +12,18 @@ import (
 // A Feed tells the events of a replica, in order, after any cursor.
 type Feed struct {
 	*folder
-	blocks *Blocks
+	chain *Chain
+	// frame returns a partial block of a view, with the receipts that the node holds of it.
+	frame  func(v *view, seq uint64) (*chain.Frame, error)
 	forks  *Forks
 	epochs *Epochs
 
 	frames  recall[chain.Frame]
 	mending mending
+}
+
+func newFeed(c *Chain, frame func(*view, uint64) (*chain.Frame, error)) *Feed {
+	return &Feed{folder: c.folder, chain: c, frame: frame, forks: &c.forks, epochs: c.Epochs}
 }
 
 // A Step is one event of the feed. Nothing that it points to may be changed.
@@ -47,7 +53,7 @@ func newStep(kind api.EventType, header *chain.Header, next Cursor) *Step {
 // Next returns the event that follows a cursor, or false if there is none yet. The cursor
 // may come from any node. If it is ahead of this one, or on a branch that may be newer, it waits.
 func (fd *Feed) Next(c Cursor) (Step, bool) {
-	v := fd.blocks.published.Load()
+	v := fd.chain.published.Load()
 	step, err := fd.next(v, c)
 	if errors.Is(err, store.ErrUnreadable) {
 		step = fd.skipDamage(v, c)
@@ -79,14 +85,14 @@ func (v *view) conflict() Step {
 // Undone returns the reset for a cursor that was told of a lock which a restart has undone, once this node follows that restart.
 // Next finds the same by the hashes, but only if the node has those, and the restarted chain has grown as long.
 func (fd *Feed) Undone(c Cursor) (Step, bool) {
-	if v := fd.blocks.published.Load(); fd.undone(v, c) {
+	if v := fd.chain.published.Load(); fd.undone(v, c) {
 		return v.conflict(), true
 	}
 	return Step{}, false
 }
 
 func (fd *Feed) undone(v *view, c Cursor) bool {
-	network := fd.blocks.Network()
+	network := fd.chain.Network()
 	committees, foreign := network.Committees(), c.locked > v.locked && isForeign(network, c.term)
 	for i := len(committees) - 1; i > 0 && (foreign || committees[i].Epoch > c.term.Epoch()); i-- {
 		if restart := committees[i]; restart.Restarted() && c.locked > restart.Base.Seq && v.tip(chain.Locked).Header.Term.Epoch() >= restart.Epoch {
@@ -113,7 +119,7 @@ func (fd *Feed) contradicts(v *view, c Cursor) bool {
 
 // HasLockOf reports whether the node's own hashes show that it has locked the cursor's latest locked partial block.
 func (fd *Feed) HasLockOf(c Cursor) bool {
-	v := fd.blocks.published.Load()
+	v := fd.chain.published.Load()
 	if c.locked > v.locked {
 		return false
 	}
@@ -122,7 +128,7 @@ func (fd *Feed) HasLockOf(c Cursor) bool {
 }
 
 func (fd *Feed) lockedHash(v *view, seq uint64) (_ chain.Hash, known bool) {
-	if header, err := fd.blocks.header(v, seq); err == nil {
+	if header, err := fd.chain.header(v, seq); err == nil {
 		return header.Hash, true
 	}
 	return v.ancestry.Hash(seq)
@@ -132,21 +138,21 @@ func (fd *Feed) lockedHash(v *view, seq uint64) (_ chain.Hash, known bool) {
 // path from that seq to the header that is returned would tell. With suspect the node has a reason to think so, and a reset must not pass for a mere gap
 // without that path: it has halted on a fork, or the header is the base of a forced restart, which may have settled one.
 func (fd *Feed) Unchecked(c Cursor) (top *chain.Header, suspect bool) {
-	v := fd.blocks.published.Load()
+	v := fd.chain.published.Load()
 	if c.locked == 0 || c.locked > v.locked || c.hashes == "" {
 		return nil, false
 	}
 	if _, known := fd.lockedHash(v, c.locked); known {
 		return nil, false
 	}
-	if restart := fd.blocks.Network().ForcedAfter(c.locked - 1); restart != nil {
+	if restart := fd.chain.Network().ForcedAfter(c.locked - 1); restart != nil {
 		return &restart.Base, true
 	}
 	return &v.tip(chain.Locked).Header, fd.forks.Open() != nil
 }
 
 // Conflict returns the reset for a cursor whose lock is not on this chain.
-func (fd *Feed) Conflict() Step { return fd.blocks.published.Load().conflict() }
+func (fd *Feed) Conflict() Step { return fd.chain.published.Load().conflict() }
 
 // next tells the oldest news first, so that a cursor's tail stays short in a backlog.
 func (fd *Feed) next(v *view, c Cursor) (*Step, error) {
@@ -180,7 +186,7 @@ func (fd *Feed) next(v *view, c Cursor) (*Step, error) {
 
 func (fd *Feed) nextFinal(v *view, c Cursor) (*Step, error) {
 	for seq := c.final + 1; seq <= min(c.locked, v.locked); seq++ {
-		header, err := fd.blocks.header(v, seq)
+		header, err := fd.chain.header(v, seq)
 		if err != nil {
 			return nil, err
 		}
@@ -195,7 +201,7 @@ func (fd *Feed) nextFinal(v *view, c Cursor) (*Step, error) {
 // fork returns the latest header that the cursor shares with the shown chain, or nil.
 func (fd *Feed) fork(v *view, c Cursor) (*chain.Header, error) {
 	for seq := min(c.Head(), v.shown); ; seq-- {
-		header, err := fd.blocks.header(v, seq)
+		header, err := fd.chain.header(v, seq)
 		if err != nil || string(header.Hash[:shortSize]) == c.hash(seq) {
 			return header, err
 		}
@@ -262,14 +268,14 @@ func (v *view) revocation(c Cursor, fork *chain.Header) *Step {
 // nextLock tells the latest certificate for what the cursor shares with the chain.
 func (fd *Feed) nextLock(v *view, c Cursor, shared uint64) (*Step, error) {
 	for seq := min(shared, v.locked); seq > c.locked; seq-- {
-		certificate, err := fd.blocks.certificate(v, seq)
+		certificate, err := fd.chain.certificate(v, seq)
 		if err != nil {
 			return nil, err
 		}
 		if certificate == nil && seq < c.locked+maxTail {
 			continue
 		}
-		header, err := fd.blocks.header(v, seq)
+		header, err := fd.chain.header(v, seq)
 		if err != nil {
 			return nil, err
 		}
@@ -286,11 +292,11 @@ func (fd *Feed) nextPartial(v *view, c Cursor) (*Step, error) {
 	if seq > v.shown || seq > v.locked && v.term < c.term || seq > c.locked+maxTail {
 		return nil, nil
 	}
-	header, err := fd.blocks.header(v, seq)
+	header, err := fd.chain.header(v, seq)
 	if err != nil {
 		return nil, err
 	}
-	frame, err := fd.frames.get(header, func() (*chain.Frame, error) { return fd.blocks.frame(v, seq) })
+	frame, err := fd.frames.get(header, func() (*chain.Frame, error) { return fd.frame(v, seq) })
 	if err != nil {
 		return nil, err
 	}
@@ -305,11 +311,11 @@ func (fd *Feed) nextPartial(v *view, c Cursor) (*Step, error) {
 
 // reset moves a cursor over a gap in the history, to the start of the next span.
 func (fd *Feed) reset(c Cursor) *Step {
-	v := fd.blocks.published.Load()
+	v := fd.chain.published.Load()
 	header := &v.tip(chain.Final).Header
 	if i := slices.IndexFunc(v.history, func(s span) bool { return s.after > c.final }); i >= 0 {
 		// If even that has just been pruned, the latest final block will do.
-		if start, err := fd.blocks.header(v, v.history[i].after); err == nil {
+		if start, err := fd.chain.header(v, v.history[i].after); err == nil {
 			header = start
 		}
 	}
@@ -332,7 +338,7 @@ func (fd *Feed) reset(c Cursor) *Step {
 // finalAfter returns the first header beyond a seq that closes a final block, or nil if there is none yet.
 func (fd *Feed) finalAfter(v *view, seq uint64) *chain.Header {
 	for seq++; seq < v.final; seq++ {
-		header, err := fd.blocks.header(v, seq)
+		header, err := fd.chain.header(v, seq)
 		if err != nil {
 			break
 		}

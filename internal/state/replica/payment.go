@@ -31,30 +31,37 @@ func (ps *Payments) PaymentSince(shown Cursor, id chain.ID, lastSlot chain.Slot,
 	if err != nil {
 		return api.Payment{}, err
 	}
-	answer := api.Payment{ID: id, Receipt: receipt, AsOf: api.AsOf{Position: v.tip(chain.Provisional).Header.Position()}}
+	answer := v.answer(id, receipt)
 	if answer.Revoked, err = ps.feed.revoked(v, shown); err != nil {
 		return api.Payment{}, err
 	}
 	switch finalSlot := v.tip(chain.Final).Header.Slot; {
 	case receipt != nil:
-		answer.State = api.StateAt(v.level(receipt.Seq))
-		if answer.State == api.StateProvisional {
-			answer.Cursor = api.Cursor(v.cursorThrough(receipt.Seq).String())
-		}
-		if answer.State == api.StateFinal && receipt.Outcome == chain.Declined {
-			answer.Scope = api.ScopePurchase
-		}
 	case finalSlot >= id.Expiry().LastSlot():
 		answer.State, answer.Scope, err = api.StateExpired, api.ScopePurchase, ps.checkNotOfParent(id)
 	case lastSlot != 0 && finalSlot >= lastSlot:
 		answer.State = api.StateDropped
-	default:
-		answer.State = api.StatePending
 	}
 	if receipt != nil && proof {
 		answer.Proof, err = ps.proveReceipt(v, receipt)
 	}
 	return answer, err
+}
+
+// answer tells how far a purchase's receipt has got. Without one the purchase is pending.
+func (v *view) answer(id chain.ID, receipt *api.Receipt) api.Payment {
+	answer := api.Payment{ID: id, State: api.StatePending, Receipt: receipt, AsOf: api.AsOf{Position: v.tip(chain.Provisional).Header.Position()}}
+	if receipt == nil {
+		return answer
+	}
+	answer.State = api.StateAt(v.level(receipt.Seq))
+	if answer.State == api.StateProvisional {
+		answer.Cursor = api.Cursor(v.cursorThrough(receipt.Seq).String())
+	}
+	if answer.State == api.StateFinal && receipt.Outcome == chain.Declined {
+		answer.Scope = api.ScopePurchase
+	}
+	return answer
 }
 
 // ErrOfParent is the ErrPruned for a purchase that has expired without executing in this chain, but may have in one that it goes on from.
@@ -159,13 +166,7 @@ func (ps *Payments) proveReceipt(v *view, receipt *api.Receipt) (*chain.ReceiptP
 	if err != nil {
 		return nil, err
 	}
-	through := receipt.Seq
-	if v.level(receipt.Seq) == chain.Final {
-		if through, err = ps.blocks.seek(v, through, func(h *chain.Header) bool { return h.Closes }); err != nil {
-			return nil, err
-		}
-	}
-	anchor, err := ps.blocks.anchor(v, receipt.Seq, through)
+	anchor, err := ps.blocks.anchorAtLevel(v, receipt.Seq)
 	if err != nil {
 		return nil, err
 	}

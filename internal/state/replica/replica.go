@@ -112,7 +112,7 @@ type Reader struct {
 
 func newReader(f *folder) *Reader {
 	r := &Reader{Blocks: &Blocks{Chain: newChain(f)}}
-	r.Feed = &Feed{folder: f, blocks: r.Blocks, forks: &r.forks, epochs: r.Epochs}
+	r.Feed = newFeed(r.Chain, r.frame)
 	r.Payments = &Payments{folder: f, blocks: r.Blocks, feed: r.Feed, finalRecord: r.RecordsAt(chain.Final)}
 	r.Bodies = &Bodies{folder: f, blocks: r.Blocks}
 	r.History = &History{folder: f, blocks: r.Blocks, bodies: r.Bodies, forks: &r.forks}
