@@ -201,6 +201,9 @@ func (r *refunder) prepare(ctx context.Context, state *refundState, amount chain
 		return Purchase{}, fmt.Errorf("%w from the index: %w", chain.ErrProof, err)
 	}
 	if swap, _ := purchase.RefundSwap(); swap.Book == r.overtaken.Book && swap.After == r.overtaken.After {
+		if state.asOf.Locked < r.overtakenAt && r.overtakenAt <= state.asOf.Seq {
+			return Purchase{}, errRefundAgain // The index may be on a branch that is about to be revoked.
+		}
 		return Purchase{}, r.lacksRefunds()
 	}
 	purchase.Purchase, err = purchase.WithRefundFence(r.fence)

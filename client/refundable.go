@@ -155,6 +155,7 @@ type refundState struct {
 	book     chain.RefundBook
 	evidence chain.RefundEvidence
 	made     refunds
+	asOf     api.IndexAsOf
 }
 
 // state returns that as of some seq or later. It fails with errRefundAgain while the index is behind.
@@ -185,7 +186,7 @@ func (r *refundable) state(ctx context.Context, notBefore uint64) (*refundState,
 		}
 		return nil, errRefundAgain
 	}
-	return &refundState{answer.Book, chain.RefundEvidence{Chain: r.madeIn, Original: r.original.Receipt.Receipt, Path: answer.Path}, made}, nil
+	return &refundState{answer.Book, chain.RefundEvidence{Chain: r.madeIn, Original: r.original.Receipt.Receipt, Path: answer.Path}, made, answer.AsOf}, nil
 }
 
 // list returns the payee's refunds of the payment, and the time up to which the index is sure to have them all.

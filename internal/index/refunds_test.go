@@ -457,3 +457,21 @@ func TestADeclinedRefundRulesOutAnEarlierCallsAttempt(t *testing.T) {
 		c.expectSpent(6)
 	})
 }
+
+// The index shows the tally from before the first refund, at a seq past it that it has not locked.
+func TestAnIndexOnABranchThatWillBeRevokedDoesNotFailARefund(t *testing.T) {
+	atCounter(t, chain.LatestProtocol, func(c *counter) {
+		sale := c.sell(10)
+		c.gives(4)(c.refund(c.AccountKeys[1], sale, 4, "cake"))
+		left := 6
+		c.index.HTTP = &http.Client{Transport: forger{c.http.Transport, func(path string, answer []byte) []byte {
+			if left == 0 || !strings.HasSuffix(path, "/tally") && !strings.HasSuffix(path, "/refunds") {
+				return answer
+			}
+			left--
+			return must(json.Marshal(api.TallyAnswer{Book: chain.FirstRefundBook, AsOf: api.IndexAsOf{Position: chain.Position{Seq: 1 << 40}}}))
+		}}}
+		c.gives(1)(c.refund(c.AccountKeys[1], sale, 1, "tea"))
+		c.expectSpent(5)
+	})
+}

@@ -119,7 +119,7 @@ export class Refunder {
     return prepared && pay(prepared.purchase).catch((error) => this.#weigh(error, prepared.swap, prepared.paid));
   }
 
-  async #prepare({ book, path }: TallyAnswer, amount: Amount) {
+  async #prepare({ book, path, as_of }: TallyAnswer, amount: Amount) {
     const { original, madeIn, payee, options } = this.#of;
     if (this.#proves) this.#proven ??= await this.#confirmOriginal();
     const proven = typeof this.#proven === "object" ? this.#proven : undefined;
@@ -131,8 +131,10 @@ export class Refunder {
     const plain = { ...parties, amount, reference: this.#reference, expiry, salt: randomSalt() };
     const purchase = refundOf(plain, { chain: madeIn, original: proven ?? original, path, paid }, book, this.#fence);
     const swap = purchase.details!.raw.slice(0, paid ? -72 : -8); // Without the peak and the fence.
-    if (swap === this.#overtaken.swap) throw this.#of.lacksRefunds();
-    return { purchase, swap, paid };
+    if (swap !== this.#overtaken.swap) return { purchase, swap, paid };
+    const { seq = 0 } = this.#overtaken;
+    if (as_of.locked < seq && seq <= as_of.seq) return undefined; // The index may be on a branch that is about to be revoked.
+    throw this.#of.lacksRefunds();
   }
 
   #confirmOriginal(): Promise<ProvenReceipt | "pruned"> {

@@ -241,6 +241,18 @@ test("an index that hides a refund cannot cause a second", patient, async (t) =>
   assert.equal((await client.balance(shop.address)).balance, "6");
 });
 
+test("an index on a branch that will be revoked does not fail a refund", patient, async (t) => {
+  const shop = sdk.Key.generate();
+  const { id: payment, seq } = await sell(shop.address, 10n, "order 1");
+  const before = await caughtUp(() => index.tally(payment, shop.address, { not_before: seq }));
+  await client.refund(shop, index, { payment, amount: 4n, reference: "cake" });
+  const as_of = { ...before.as_of, seq: Number.MAX_SAFE_INTEGER };
+  t.mock.method(sdk.Index.prototype, "tally", async () => ({ ...before, as_of }), { times: 3 });
+  t.mock.method(sdk.Index.prototype, "refunds", async () => ({ payments: [], as_of }), { times: 3 });
+  await client.refund(shop, index, { payment, amount: 1n, reference: "tea" });
+  assert.equal((await client.balance(shop.address)).balance, "5");
+});
+
 test("a payment from an Ethereum wallet can be refunded", patient, async () => {
   const shop = sdk.Key.generate();
   const hash = await devnet.transfer(1, shop.address, 7n);
