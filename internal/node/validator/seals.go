@@ -95,7 +95,7 @@ func (s *sealing) await(signatures int) {
 
 // Send implements wire.Sender. A validator without links gives its handover's votes in its calls instead.
 func (s *sealing) Send(to chain.Validator, class wire.Class, message []byte) {
-	if n := s.node; n.running.Load() && n.currentView().KnowsSeals[to] {
+	if n := s.node; n.running.Load() {
 		n.Send(to, class, message)
 	}
 }

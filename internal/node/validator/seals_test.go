@@ -311,3 +311,25 @@ func TestALaneRefusesAChangeThatWouldEndSealingUnlessTheActSaysSo(t *testing.T) 
 		})
 	}
 }
+
+// A halted validator sends and heeds no statuses, so its testimony must not wait for one.
+func TestAValidatorThatStartsHaltedStillTestifies(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		n, twins := newSealingNetwork(t, 3), newSealingNetwork(t, 3)
+		n.expectSealed(n.members[0].url)
+		twins.expectSealed(twins.members[2].url)
+		for v := range 3 {
+			twins.stop(v)
+		}
+		n.stop(0)
+		n.stop(2)
+		n.members[2].dir = twins.members[2].dir
+		n.start(2)
+		n.expectPage(n.members[2].url+"/metrics", http.StatusOK, "\nkestrel_forked 1\n")
+		n.stop(1)
+		n.stop(2)
+		n.start(2)
+		n.start(0)
+		n.expectPage(n.members[0].url+"/metrics", http.StatusOK, "\nkestrel_equivocators 3\n")
+	})
+}

@@ -78,9 +78,7 @@ type View struct {
 	Queueing [chain.MaxValidators]bool
 	// Banned says whose messages are not worth decoding now.
 	Banned [chain.MaxValidators]bool
-	// KnowsSeals says whose builds can read the messages of package seal.
-	KnowsSeals [chain.MaxValidators]bool
-	Counts     env.Counts
+	Counts env.Counts
 }
 
 // View returns the core's present view.
@@ -111,7 +109,6 @@ func (c *Core) View() View {
 	}
 	for v, p := range c.health.Others() {
 		view.Live[v], view.Queueing[v], view.Banned[v] = p.Live && c.seat.held, c.health.QueueingFrom(v), c.Banned(v)
-		view.KnowsSeals[v] = c.heard[v].protocol.Rules().Seals
 	}
 	if view.Voting && !c.health.Flow.BacksOff() && c.election.HasMajorityUpTo(view.Term.Round()+1) {
 		tips := c.Replica.Tips()
