@@ -28,6 +28,8 @@ type Health struct {
 	// Stale says that the chain may have moved on without the node, and Reason why.
 	Stale  bool
 	Reason string
+	// Slow says that the node's own host or backlog delays it, so that clients would do better at another. It may still be current.
+	Slow bool
 	// CurrentFor is how long the node expects to stay current without news, or zero if it cannot say.
 	CurrentFor time.Duration
 	// Lane, Voting, WaitingFor and Upstream are as in api.Status.
