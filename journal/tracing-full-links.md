@@ -49,7 +49,7 @@ A wider window does not help, and fewer bytes do. I did not separate the link's 
 
 I chose the last row, because it leaves a free link as it was. Its cost is that such a validator fetches the sub-blocks afterwards, and answers `pruned` for them until then. I did not measure that.
 It is only part of a cure: 29 draws still refuse needlessly, and every row has one draw with a drop. A like rule did nothing for `thin-busy`, as the next section says. No whole scorecard has been run with it.
-Nothing was tried for the thin proposer.
+The thin proposer was [cured later](limping-validators.md#a-thin-proposer).
 
 ## Tried, and not kept
 

@@ -28,9 +28,6 @@ var knownMisses = map[Weather]map[Miss]int{
 	loadedCrashes:         {LateVerdict: 1},
 }
 
-// thinProposerSeed of thinUplinks has an expected failure of its own. No other seed is excused for that cause.
-const thinProposerSeed = 19
-
 // likelyCounts returns how few and how many seeds have a miss of this rate, but for one draw in a hundred on either side.
 // Any change to the protocol gives each seed another story, as if it had been drawn anew.
 func likelyCounts(percent, seeds int) (least, most int) {
@@ -60,9 +57,6 @@ func TestKnownIssuePromisesOnFullLinksAndMachines(t *testing.T) {
 				seedsWith[miss] = nil
 			}
 			for _, failure := range Sweep(t.Context(), weather, 1, seeds, seeds).Failures {
-				if weather == thinUplinks && failure.Seed == thinProposerSeed {
-					failure.Misses = failure.MissesBeyond(ThinProposer)
-				}
 				for miss := range failure.Misses {
 					seedsWith[miss] = append(seedsWith[miss], failure.Seed)
 				}
@@ -115,25 +109,17 @@ func TestKnownIssueRefusalsAndWaitsAfterAChange(t *testing.T) {
 	}
 }
 
-// These seeds once showed a late verdict, a needless refusal, and a validator that stayed behind. The judge once blamed a paused validator in 332.
+// These seeds once showed a late verdict, a needless refusal, a validator that stayed behind, and a thin proposer that closed every lane. The judge once blamed a paused validator in 332.
 func TestSeedsThatOnceBrokeAPromiseKeepThemAll(t *testing.T) {
 	if testing.Short() || raceDetector {
 		t.Skip("it simulates busy networks")
 	}
 	t.Parallel()
-	for seed, weather := range map[uint64]Weather{34: loadedCrashes, 2144: AnyWeather, 32: siteOverload, 332: stormyAnchors} {
+	for seed, weather := range map[uint64]Weather{34: loadedCrashes, 2144: AnyWeather, 32: siteOverload, 332: stormyAnchors, 19: thinUplinks} {
 		if result := Run(seed, weather, nil); result.Violation != nil {
 			t.Errorf("seed %d: %v", seed, result.Violation)
 		}
 	}
-}
-
-func TestKnownIssueAThinProposerClosesEveryLane(t *testing.T) {
-	if testing.Short() || raceDetector {
-		t.Skip("it simulates a busy network")
-	}
-	t.Parallel()
-	knownissue.Expect(t, "other lanes refuse", Run(thinProposerSeed, thinUplinks, nil).Explained[ThinProposer] != nil)
 }
 
 // amongFive runs three seeds of five validators that are 5 ms apart, at 300 payments a second, and counts those with a miss. The change strikes each host after a second.

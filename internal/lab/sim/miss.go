@@ -45,8 +45,7 @@ func (f Figure) MoreIsBetter() bool { return strings.HasPrefix(string(f), "carri
 
 // findings are what the judge has found in a run so far.
 type findings struct {
-	misses    map[Miss]int
-	explained map[Cause]map[Miss]int
+	misses map[Miss]int
 	// firstMisses describes the first miss of each kind, in order of time.
 	firstMisses []string
 	figures     map[Figure]float64
@@ -99,7 +98,7 @@ func (w *world) play(seed uint64, run func()) (result Result) {
 			broken = append(broken, fmt.Errorf("seed %d %s", seed, first))
 		}
 		result = Result{
-			Seed: seed, Violation: errors.Join(broken...), Misses: w.findings.misses, Explained: w.findings.explained, Figures: w.findings.figures,
+			Seed: seed, Violation: errors.Join(broken...), Misses: w.findings.misses, Figures: w.findings.figures,
 			Reached: w.reached, Simulated: w.now, Recovery: w.calm.recovery, Trace: w.trace,
 		}
 	}()

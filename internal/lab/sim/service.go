@@ -165,7 +165,7 @@ func (s *service) answered(owner *process, who customer, refusal *api.Error) {
 			t.thinCutOff++
 		}
 	case !faulty && !s.overloaded():
-		w.missBecause(s.causeOfRefusal(owner, refusal), NeedlessRefusal, "%s refuses within capacity, in phase %q: %v", owner.name, w.scenario.phases[w.scenario.phaseAt(w.now)].name, refusal)
+		w.miss(NeedlessRefusal, "%s refuses within capacity, in phase %q: %v", owner.name, w.scenario.phases[w.scenario.phaseAt(w.now)].name, refusal)
 	case refusal.Code != api.CodeOverloaded:
 		w.miss(WrongCode, "%s refuses without a fault: %v", owner.name, refusal)
 	}

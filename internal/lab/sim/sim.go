@@ -92,11 +92,9 @@ type Result struct {
 	// Violation has a line for the first miss of each kind, in order of time. A test fails unless it is nil.
 	Violation error
 	// Misses counts the broken promises of each kind, in payments where the promise is about payments.
-	Misses map[Miss]int
-	// Explained counts those of them that have a known cause.
-	Explained map[Cause]map[Miss]int
-	Figures   map[Figure]float64
-	Reached   map[Moment]int
+	Misses  map[Miss]int
+	Figures map[Figure]float64
+	Reached map[Moment]int
 	// Simulated is the run's length, and Recovery the part from the last fault until a new block was final.
 	Simulated, Recovery time.Duration
 	// Trace is a checksum of every message and its time.

@@ -33,6 +33,19 @@ func TestAProposerWhoseSubBlocksReachNobodyIsReplacedAndPassedOver(t *testing.T)
 	}
 }
 
+func TestADeposedProposerWhoseTailNobodyHasIsNoCandidate(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{3, 4, 7} {
+		c := newCluster(t, size)
+		thin := c.proposerAfter(1)
+		before := thin.Counts.Failovers
+		c.lose = func(p packet) bool { return p.from == thin.Self && p.data[0] == wire.KindRaft }
+		took := c.untilLockedBeyond(c.others(thin)[0])
+		c.expect(took < 600*time.Millisecond, "%d validators stood for %v", size, took)
+		c.expect(thin.Counts.Failovers == before, "it campaigned to succeed itself among %d", size)
+	}
+}
+
 func TestAChokedProposerThatTheMajorityNeedsIsElectedAgain(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3)

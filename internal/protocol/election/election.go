@@ -268,13 +268,14 @@ func (e *Election) failOver(round chain.Round) {
 func (e *Election) openRound(round chain.Round) {
 	if e.isChoked() {
 		e.rest = rest{until: e.Now + restTime, at: e.log.Raft.Last()}
-		e.Logger.Warn("giving up proposing for a while: our sub-blocks reach no other validator", "for", restTime)
+		e.Logger.Warn("giving up proposing for a while: our last partial block has reached no other validator", "for", restTime)
 	}
 	e.progressAt, e.holding = e.Now, 0
 	e.log.Raft.Raise(round.Start())
 }
 
-// isChoked reports whether we lead and are in touch, but no peer gets past a partial block that names a sub-block of our own lane, and has had time to arrive.
+// isChoked reports whether we lead and are in touch, but no peer has got our last partial block, and so nobody has been shown it.
+// Our log is then the longest for the very reason that we are being replaced, and must not make us the candidate.
 // Only a peer that votes shows that. One that has just started takes no entry from below its fence, whatever reaches it.
 func (e *Election) isChoked() bool {
 	var furthest raftlog.Place
@@ -284,7 +285,7 @@ func (e *Election) isChoked() bool {
 			furthest = p.Last
 		}
 	}
-	return anyVotes && e.log.Raft.Leading() && e.detector.HasMajority() && e.log.NamesOwnLaneAfter(furthest, e.Now-progressTimeout)
+	return anyVotes && e.log.Raft.Leading() && e.detector.HasMajority() && e.log.HidesTailAfter(furthest)
 }
 
 // A rest is the time for which a validator that was choked as the proposer takes no turn.
@@ -302,7 +303,7 @@ func (r *rest) review(log *chainlog.Log) {
 	}
 	if last.Term.Proposer() != log.Self && log.Raft.Has(r.at) {
 		r.until = 0
-		log.Logger.Info("proposing again: our sub-blocks had arrived after all")
+		log.Logger.Info("proposing again: our partial blocks had arrived after all")
 	}
 	r.at = raftlog.Place{}
 }

@@ -30,7 +30,7 @@ type State struct {
 	Stopped bool
 	// DiskStuck says that the sender's disk does not finish its syncs.
 	DiskStuck bool
-	// Choked says that the sender was lately deposed because its sub-blocks reached nobody.
+	// Choked says that the sender was lately deposed while no peer had its last partial block.
 	Choked bool
 	// PeerRejoins says that a live peer of the sender has found its fence, and needs rounds to pass. The proposer may not hear that one itself.
 	PeerRejoins bool
