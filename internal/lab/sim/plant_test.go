@@ -243,13 +243,13 @@ var loadPlants = map[Weather][]plant{
 			noWindow,
 		}},
 		{"a limiter that never reopens", "within capacity.*usual load again", []edit{
-			{"internal/protocol/admission/limiter.go", "	if l.wasOpen && !laneOpen {", "	if !l.share.chainShort && l.crowdedUntil > 0 { l.share.limit = leastLimit }\n	if l.wasOpen && !laneOpen {"},
+			{"internal/protocol/admission/limiter.go", "	l.contact.observe(", "	if !l.share.chainShort && l.shortage.blamedUntil[crowd] > 0 { l.share.limit = leastLimit }\n	l.contact.observe("},
 		}},
 		{"a limiter that falls back to its floor", "were carried", []edit{
 			{"internal/protocol/admission/share.go", "s.wanted), room), leastLimit)", "s.wanted), leastOffer), leastLimit)"},
 		}},
 		{"overload answered with cut_off", "without a fault: cut_off", []edit{
-			{"internal/protocol/admission/limiter.go", "if now >= l.crowdedUntil {", "if true {"},
+			{"internal/protocol/admission/limiter.go", "if cause == fault {", "if true {"},
 		}},
 	},
 	diskOverload: {
