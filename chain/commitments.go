@@ -11,9 +11,10 @@ import (
 const listsBytes = 16
 
 // Commit sets the fields whose meaning depends on the version of the header's epoch, given [Partial.ListsHash] and the receipts.
+// It leaves the extension alone. That depends on the state, so whoever has executed the receipts sets and checks it.
 func (h *Header) Commit(lists Hash, receipts []Receipt, version Protocol) {
 	rules := version.Rules()
-	h.Version, h.Contents, h.Extension = 0, lists, Hash{}
+	h.Version, h.Contents = 0, lists
 	if rules.AccountKeys {
 		signers := signersHash(receipts)
 		copy(h.Contents[listsBytes:], signers[:])
@@ -28,7 +29,7 @@ func (h *Header) CheckCommitments(receipts []Receipt, version Protocol) error {
 	want, rules := Header{}, version.Rules()
 	want.Commit(h.Contents, receipts, version)
 	switch {
-	case h.Version != want.Version || h.Extension != want.Extension || len(receipts) > rules.PartialPayments:
+	case h.Version != want.Version || !rules.Slices && h.Extension != want.Extension || len(receipts) > rules.PartialPayments:
 		return fmt.Errorf("%w: partial block %d is not one of version %d", ErrMalformed, h.Seq, version)
 	case h.Contents != want.Contents || !rules.AccountKeys && signersHash(receipts) != (Hash{}):
 		return fmt.Errorf("%w: the signers in partial block %d differ from its header", ErrMalformed, h.Seq)

@@ -60,7 +60,7 @@ type Header struct {
 	// block. Each block's root is signed in turn; block 0 has none.
 	StateBlock uint64 `json:"state_block"`
 	StateRoot  Hash   `json:"state_root"`
-	// Extension commits to whatever later versions add. A client hashes it, and need not know what it stands for.
+	// Extension commits to the slices, and to whatever later versions add. A client hashes it, and need not know what it stands for.
 	Extension Hash      `json:"extension,omitzero"`
 	Signature Signature `json:"signature"`
 

@@ -43,7 +43,7 @@ type Kind struct {
 	Describe func(*Receipt) string
 }
 
-var kinds = []*Kind{&purchaseKind, &refundKind, &uncappedRefundKind, &transferKind, &actKind, &saleKind, &holdKind, &captureKind, &releaseKind, &cancelKind, &payoutKind}
+var kinds = []*Kind{&purchaseKind, &refundKind, &uncappedRefundKind, &transferKind, &actKind, &saleKind, &holdKind, &captureKind, &releaseKind, &cancelKind, &payoutKind, &setHomeKind, &admitKind, &removeKind}
 
 // RegisterKind adds a row to the table of kinds, so that a test can try one that the protocol lacks.
 // Call it only from an init function.

@@ -51,6 +51,8 @@ const (
 
 	// PayoutDate means that no payout is open under a row's id, and that its [PayoutDay] lets none begin.
 	PayoutDate Reason = 24
+	// NotAdmitted means that an account has named a home whose keeper has not admitted it.
+	NotAdmitted Reason = 25
 )
 
 var reasons = [...]struct{ name, explanation string }{
@@ -70,6 +72,7 @@ var reasons = [...]struct{ name, explanation string }{
 	RequestCancelled:  {"request_cancelled", "the shop has cancelled the request"},
 	PayoutChanged:     {"payout_changed", "another run, with other rows, has paid under the payout's id meanwhile"},
 	PayoutDate:        {"payout_date", "the payout's id has no date, or one that is over 31 days ahead or 35 days ago"},
+	NotAdmitted:       {"not_admitted", "the home's keeper has not admitted the account, or did so over seven days ago"},
 	NotAllowed:        {"not_allowed", "the change cannot follow the present validators, operators or open cases, or the issuer's key is revoked, limited or stopped"},
 	OddAmount:         {"odd_amount", "an amount is not a multiple of the currency's smallest unit"},
 	RefundOvertaken:   {"refund_overtaken", "the refund's evidence is out of date, usually because another refund by the same account came first: make it again"},

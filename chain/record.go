@@ -33,6 +33,9 @@ var tables = [256]TableInfo{
 
 	RefundBooksTable: {Name: "refund_books", ByAccount: true},
 	RefundRootsTable: {Name: "refund_roots", ByAccount: true},
+
+	HomesTable:      {Name: "home", ByAccount: true},
+	AdmissionsTable: {Name: "admission", ByAccount: true},
 }
 
 // RegisterTable adds a table, so that a test can try one that the protocol lacks. Call it only from an init function.

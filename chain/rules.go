@@ -91,6 +91,8 @@ type Rules struct {
 	SettableRecordLimit bool
 	// NoRestarts says that no [Restart] may follow a partial block of this version.
 	NoRestarts bool
+	// Slices says that accounts can have homes, and that a [Header.Extension] commits to the slices of the receipts.
+	Slices bool
 	// KnowsAnchors says that a build with this version can read in a peer's status that it has an anchor. It is no rule of the chain.
 	KnowsAnchors bool
 }
@@ -162,6 +164,7 @@ func version5(r *Rules) {
 	r.DatedPayouts = true
 	r.SettableRecordLimit = true
 	r.NoRestarts = true
+	r.Slices = true
 	r.KnowsAnchors = true
 }
 

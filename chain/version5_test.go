@@ -59,7 +59,7 @@ func TestAHeaderOfEachVersionIsReadBackAndOnlyFitsItsOwn(t *testing.T) {
 		if many := make([]Receipt, limit+1); limit < ProposedPayments || h.CheckCommitments(many[:limit], version) != nil || h.CheckCommitments(many, version) == nil {
 			t.Errorf("version %d does not stop at %d payments", version, limit)
 		}
-		if h.Extension[0] = 1; h.CheckCommitments(s.receipts, version) == nil || s.network.VerifyHeader(&h) == nil {
+		if h.Extension[0] = 1; (h.CheckCommitments(s.receipts, version) == nil) != version.Rules().Slices || s.network.VerifyHeader(&h) == nil {
 			t.Errorf("in version %d an extension goes unnoticed", version)
 		}
 	}

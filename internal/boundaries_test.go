@@ -54,7 +54,7 @@ var layers = map[string][]string{
 }
 
 // pure code gets the time, its messages and its disk from its caller, so a simulation can run it.
-var pure = []string{"chain", "api", "internal/state/ancestry", "internal/state/indexrow", "internal/state/ledger", "internal/state/prints", "internal/state/receiptblock", "internal/state/replica", "internal/protocol", "internal/retry", "internal/verdict"}
+var pure = []string{"chain", "api", "internal/state/ancestry", "internal/state/indexrow", "internal/state/ledger", "internal/state/prints", "internal/state/receiptblock", "internal/state/replica", "internal/state/slicing", "internal/protocol", "internal/retry", "internal/verdict"}
 
 var (
 	impureImports = []string{"net", "os", "syscall", "io/fs", "io/ioutil", "context", "crypto/rand", "crypto/tls", "golang.org/x/sys", "golang.org/x/sync"}

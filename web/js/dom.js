@@ -68,6 +68,7 @@ const reasons = {
   request_cancelled: "The shop had cancelled the request.",
   refund_overtaken: "Another refund by the same shop came first.",
   payout_date: "The payout's id had no date, or one that was too far off.",
+  not_admitted: "The home's keeper had not admitted the account.",
   payout_changed: "Another run, with other rows, has paid under the payout's id meanwhile.",
   hold_closed: "The payee has no such open hold.",
   capture_mismatch: "The capture repeats an earlier one, or does not fit its hold.",

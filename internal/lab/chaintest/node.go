@@ -67,6 +67,7 @@ func (n *Node) build(closes bool, receipts []chain.Receipt) *replica.Executed {
 	}
 	executed := n.Execute(parent, max(n.Term, parent.Header.Term).Epoch(), header.Slot, receipts)
 	header.Ancestors, header.Count, header.Receipts = executed.Header.Ancestors, executed.Header.Count, executed.Header.Receipts
+	header.Extension = executed.Header.Extension
 	header.Closes = closes || header.Part == chain.PartialsPerBlock
 	header.Term, header.Index = max(n.Term, parent.Header.Term), parent.Header.Index+1
 	// There are no sub-blocks. A count in their place makes every partial block a new one.

@@ -139,6 +139,7 @@ func (c *checker) execute(p *history.Partial, subs []*chain.SubBlock) {
 			if c.model.Apply(&effect); effect.Outcome.Settles() {
 				c.model.Settle(signed.ID)
 			}
+			c.model.List(signed, &effect)
 			c.figures.countKinds(signed, entry.Outcome)
 			c.add(entry, effect.Legs)
 			c.settled.add(signed.ID, h.Seq, len(receipts), entry.Outcome)
@@ -146,10 +147,13 @@ func (c *checker) execute(p *history.Partial, subs []*chain.SubBlock) {
 		}
 	}
 	c.model.EndPartial(h.Slot, int(h.Count))
-	if version := at.Committee.Version(); version.Rules().VersionedHeaders != (chain.Protocol(h.Version) == version) || h.Extension != (chain.Hash{}) {
+	if version := at.Committee.Version(); version.Rules().VersionedHeaders != (chain.Protocol(h.Version) == version) {
 		c.violate(WholeSubBlocks, "a header is not of its epoch's version", "partial block %d", h.Seq)
 	} else if h.CheckCommitments(receipts, at.Committee.Version()) != nil {
 		c.violate(WholeSubBlocks, "signers differ from what the header commits to", "partial block %d", h.Seq)
+	}
+	if h.Extension != c.model.Extension(at.Committee.Version()) {
+		c.violate(WholeSubBlocks, "slices differ from what the header commits to", "partial block %d", h.Seq)
 	}
 	executed := partial{header: *h, before: before, count: c.payments - before}
 	if h.Closes {

@@ -128,7 +128,7 @@ func (n *Network) finalizeEmpty(w *replica.Writer, slot chain.Slot) *chain.Whole
 	whole := &chain.Whole{Partial: chain.Partial{Header: parent.Header.Child(), Marks: make([]chain.Mark, network.Size())}}
 	h := &whole.Header
 	h.Slot, h.Closes, h.Term, h.Index = slot, true, parent.Header.Term, parent.Header.Index+1
-	h.Ancestors, h.Receipts = executed.Header.Ancestors, executed.Header.Receipts
+	h.Ancestors, h.Receipts, h.Extension = executed.Header.Ancestors, executed.Header.Receipts, executed.Header.Extension
 	h.Commit(whole.ListsHash(), nil, executed.Protocol())
 	if root, ok := w.StateRoot(parent.Header.Block); ok {
 		h.StateBlock, h.StateRoot = parent.Header.Block, root

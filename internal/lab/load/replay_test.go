@@ -326,6 +326,7 @@ func (r *replay) beat(syncs chan<- uint64) {
 	executed := r.ExecuteSubBlocks(head, r.Term.Epoch(), whole.Slot, whole.SubBlocks, prepared)
 	whole.Commit(whole.ListsHash(), executed.Receipts, executed.Protocol())
 	whole.Ancestors, whole.Count, whole.Receipts = executed.Header.Ancestors, executed.Header.Count, executed.Header.Receipts
+	whole.Extension = executed.Header.Extension
 	whole.Sign(r.network.Network.ID, r.network.ValidatorKeys[0])
 	executed.Header = whole.Header
 	r.Adopt(executed)

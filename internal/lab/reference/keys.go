@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"kestrel/chain"
@@ -29,6 +30,7 @@ const (
 // rightsByKind has the kinds with details that need another right than mayPay.
 var rightsByKind = map[string]uint8{
 	"capture": mayCapture, "release": mayCapture, "cancel_request": mayCapture, "payout": mayPayOut, "refund": mayRefund,
+	"set_home": mayManage, "admit_to_home": mayManage, "remove_from_home": mayManage,
 	"authorize_key": mayManage, "revoke_key": mayManage, "set_guardian": mayManage, "cancel_recovery": mayManage, "keep_only_keys": mayManage,
 	"stop_account": mayGuard, "resume_account": mayGuard, "recover_account": mayGuard,
 }
@@ -221,7 +223,7 @@ func (l *Ledger) hasAuthority(p *chain.Payment, slot chain.Slot, rules chain.Rul
 		ring.putKey(address, signer, e)
 		e.rest.hasBudget = true
 	}
-	return right&(mayManage|mayGuard) == 0 || l.keyring(p.Payee, slot).change(readKeyChange(p), signer, rules, e)
+	return right&(mayManage|mayGuard) == 0 || strings.HasSuffix(kind, "_home") || l.keyring(p.Payee, slot).change(readKeyChange(p), signer, rules, e)
 }
 
 // spending returns what counts against the limits of the key that signed.

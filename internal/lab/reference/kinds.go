@@ -76,6 +76,8 @@ func (l *Ledger) read(p *chain.Payment, version chain.Protocol, e *Effect) bool 
 		return l.readCapture(p, name == "release", e) && version.Rules().Holds && mayName(captureOf(p).fence, version)
 	case "cancel_request":
 		return mayCancel(p) && version.Rules().FencesDeclines
+	case "set_home", "admit_to_home", "remove_from_home":
+		return p.Amount == 0 && (p.Payee != nobody || name == "set_home") && version.Rules().Slices
 	case "keep_only_keys":
 		return possibleKeyChange(p) && version.Rules().KeepsOnlyKeys
 	case "authorize_key", "revoke_key", "set_guardian", "cancel_recovery", "stop_account", "resume_account", "recover_account":
@@ -96,7 +98,9 @@ func (l *Ledger) fits(p *chain.Payment, at Context, e *Effect) bool {
 	if p.Details.IsZero() {
 		return p.Transfer != nil || e.unless(l.closeRequest(p, at, e))
 	}
-	switch p.Details.Kind().Name {
+	switch name := p.Details.Kind().Name; name {
+	case "set_home", "admit_to_home", "remove_from_home":
+		return e.unless(l.changeHome(p, name, at.Slot, e))
 	case "sale":
 		return e.unless(l.closeRequest(p, at, e))
 	case "refund":

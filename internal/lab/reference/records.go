@@ -88,6 +88,7 @@ func (l *Ledger) applyWrites(writes []write, slot chain.Slot) {
 		}
 		l.log.note(w)
 		l.prints.noteWrite(w)
+		l.homes.noteWrite(w)
 		old := l.records.byKey[w.Key]
 		if passed(old.Deadline, slot) && owned(old) {
 			expired = append(expired, old)

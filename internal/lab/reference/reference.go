@@ -38,6 +38,7 @@ type Ledger struct {
 	records   records
 	log       recordLog
 	prints    settledPrints
+	homes     homes
 	// refunded adds up the refunds that have been counted. It is a second opinion on the trees, and no part of the state.
 	refunded map[refunded]chain.Amount
 	// stored is the size of all records that have an owner.
@@ -59,7 +60,7 @@ func (l *Ledger) Clone() *Ledger {
 	c.balances, c.exists, c.opened = slices.Clone(l.balances), slices.Clone(l.exists), slices.Clone(l.opened)
 	c.nonces, c.ranks, c.refunded = maps.Clone(l.nonces), maps.Clone(l.ranks), maps.Clone(l.refunded)
 	c.standings, c.records, c.log = maps.Clone(l.standings), l.records.clone(), l.log.clone()
-	c.prints = l.prints.clone()
+	c.prints, c.homes = l.prints.clone(), l.homes.clone()
 	return &c
 }
 
@@ -68,7 +69,7 @@ func (l *Ledger) Reset(governance *chain.Governance, room int) {
 	l.balances, l.exists, l.opened = slices.Grow(l.balances[:0], room), slices.Grow(l.exists[:0], room), slices.Grow(l.opened[:0], room)
 	l.Governance, l.nonces, l.ranks, l.refunded = governance, map[Account]uint64{}, map[Account]int{}, map[refunded]chain.Amount{}
 	l.standings, l.records, l.log, l.stored, l.second = map[Account]chain.Standing{}, newRecords(), newRecordLog(), 0, 0
-	l.prints = newSettledPrints()
+	l.prints, l.homes = newSettledPrints(), newHomes()
 }
 
 // Exists reports whether an account has been opened.

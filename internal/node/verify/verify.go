@@ -19,6 +19,7 @@ import (
 	"kestrel/internal/state/genesis"
 	"kestrel/internal/state/ledger"
 	"kestrel/internal/state/replica"
+	"kestrel/internal/state/slicing"
 )
 
 // ErrFalse is wrapped by every error about the chain itself. Any other is the source's.
@@ -249,6 +250,7 @@ type replay struct {
 
 	// The rest is unset without the ledger from before the first block.
 	ledger *ledger.Ledger
+	homes  *slicing.Directory
 	// ancestors covers the partial blocks before the parent.
 	ancestors chain.Accumulator
 	// roots holds the state roots that no header has signed yet, by block.
@@ -310,7 +312,21 @@ func (r *replay) execute(parent *ledger.Layer, p *partial, summary *Summary) (*l
 	if err != nil {
 		return nil, fmt.Errorf("executing partial block %d does not give its receipts root: %w", p.Seq, err)
 	}
+	if committee.Version().Rules().Slices {
+		return layer, r.checkSlices(p)
+	}
 	return layer, nil
+}
+
+func (r *replay) checkSlices(p *partial) error {
+	if r.homes == nil { // No account has moved since the ledger's base, or there would be a directory.
+		r.homes = slicing.NewDirectory(r.parent.Seq, r.ledger.Homes)
+	}
+	var extension chain.Hash
+	if extension, r.homes = r.homes.Commit(p.Seq, p.receipts, parallel.For); extension != p.Extension {
+		return fmt.Errorf("partial block %d signs false slices", p.Seq)
+	}
+	return nil
 }
 
 // checkEpoch makes sure that no epoch outlasts the block that ends it, given the state after the header's parent.

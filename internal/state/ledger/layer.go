@@ -84,6 +84,9 @@ func (y *Layer) untouched() *Layer {
 // Governance returns the state that acts have left after the layer.
 func (y *Layer) Governance() *chain.Governance { return y.governance }
 
+// Seq returns the number of the partial block that led here.
+func (y *Layer) Seq() uint64 { return y.seq }
+
 // Protocol returns the version under which the layer was executed.
 func (y *Layer) Protocol() chain.Protocol { return y.committee.Version() }
 

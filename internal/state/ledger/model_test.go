@@ -96,7 +96,13 @@ func (m *model) draw(t *rapid.T) chain.Payment {
 		a.Approve(rapid.SampledFrom([]chain.PrivateKey{key, key, key, operator, issuer}).Draw(t, "signer"))
 		return *a.Payment(0, p.Expiry)
 	}
-	switch rapid.SampledFrom([]string{"purchase", "locker", "capture", "hold", "attempt", "payout", "attempt", "sale", "locker", "locker", "purchase", "sale", "capture", "hold", "refund", "transfer", "cap", "issue", "redeem", "reserve", "case", "case", "unit"}).Draw(t, "kind") {
+	switch rapid.SampledFrom([]string{"purchase", "locker", "capture", "hold", "attempt", "payout", "attempt", "sale", "locker", "locker", "purchase", "sale", "capture", "hold", "refund", "transfer", "cap", "issue", "redeem", "reserve", "case", "case", "unit", "home", "home"}).Draw(t, "kind") {
+	case "home":
+		change := rapid.SampledFrom([]func(chain.Purchase) (chain.Purchase, error){
+			chain.Purchase.AdmittingToHome, chain.Purchase.SettingHome, chain.Purchase.SettingHome, chain.Purchase.RemovingFromHome,
+		}).Draw(t, "change")
+		valid, _ := change(chain.Purchase{Payee: chain.Address{1}})
+		p.Amount, p.Details = p.Amount/120, valid.Details
 	case "sale":
 		drawSale(t, &p, account)
 	case "attempt":

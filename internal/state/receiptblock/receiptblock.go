@@ -98,7 +98,8 @@ func CheckSize(count, size int) error {
 
 // A Reader reads the receipts of one chain.
 type Reader struct {
-	Chain   chain.Hash
+	Chain chain.Hash
+	// Opening is nil if the writer gave every account by its address.
 	Opening *ledger.Opening
 	// Name is [ledger.Ledger.Name] at some state before the receipts.
 	Name func([]chain.Receipt, []ledger.Parties) bool
@@ -184,8 +185,10 @@ func readAccount(d *chain.Decoder, opening *ledger.Opening) (address chain.Addre
 	n := d.Uvarint()
 	if d.Require(n <= math.MaxUint32, "no such account"); n == 0 {
 		d.Fill(address[:])
-		_, found := opening.Find(address)
-		d.Require(!found, "an opening account given by its address")
+		if opening != nil {
+			_, found := opening.Find(address)
+			d.Require(!found, "an opening account given by its address")
+		}
 	}
 	return address, ledger.Hint(n)
 }

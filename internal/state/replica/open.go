@@ -10,6 +10,7 @@ import (
 	"kestrel/internal/state/ancestry"
 	"kestrel/internal/state/genesis"
 	"kestrel/internal/state/ledger"
+	"kestrel/internal/state/slicing"
 	"kestrel/internal/state/store"
 )
 
@@ -93,7 +94,8 @@ func (o *Options) hashesKept() uint64 {
 
 // startAt makes a ledger's block the whole chain in memory. At the genesis, the head is empty.
 func (r *Writer) startAt(l *ledger.Ledger, b backlog, from *snapshotHead) {
-	r.start(&Executed{Frame: chain.Frame{Header: b.base}, governance: l.Base().Governance(), layer: l.Base()}, from.ancestors, from.anchor)
+	homes := slicing.NewDirectory(b.base.Seq, l.Homes)
+	r.start(&Executed{Frame: chain.Frame{Header: b.base}, governance: l.Base().Governance(), layer: l.Base(), homes: homes}, from.ancestors, from.anchor)
 	r.backlog, r.Snapshots.captured = b, nil
 	r.ledgerMu.Lock()
 	defer r.ledgerMu.Unlock()

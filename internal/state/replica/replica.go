@@ -21,6 +21,7 @@ import (
 	"kestrel/chain"
 	"kestrel/internal/state/ledger"
 	"kestrel/internal/state/receiptblock"
+	"kestrel/internal/state/slicing"
 	"kestrel/internal/state/store"
 )
 
@@ -32,6 +33,8 @@ var (
 	ErrNotFound    = errors.New("not found")
 	ErrNoBodies    = errors.New("this node does not hold the sub-blocks")
 	ErrBusy        = errors.New("too many proofs are waiting")
+	// ErrTooManyMembers is about homes whose members do not fit in one answer.
+	ErrTooManyMembers = errors.New("too many accounts have these homes")
 )
 
 // Options say how much a replica keeps, and when it does its heavy work.
@@ -81,6 +84,7 @@ type Executed struct {
 	// governance is all that a [Chain] asks of the ledger, to see where an epoch ends.
 	governance *chain.Governance
 	layer      *ledger.Layer
+	homes      *slicing.Directory
 	// parties saves finding the accounts again, to encode the frame.
 	parties []ledger.Parties
 	// runs is that encoding, once the frame is adopted. Frames that were loaded from the disk have none.
@@ -106,6 +110,7 @@ type Reader struct {
 	History   *History
 	Snapshots *Snapshots
 	Absences  *Absences
+	Slices    *Slices
 
 	proofs proofQueue
 }
@@ -117,7 +122,7 @@ func newReader(f *folder) *Reader {
 	r.Bodies = &Bodies{folder: f, blocks: r.Blocks}
 	r.History = &History{folder: f, blocks: r.Blocks, bodies: r.Bodies, forks: &r.forks}
 	r.Snapshots = &Snapshots{folder: f, blocks: r.Blocks, forks: &r.forks, epochs: r.Epochs, saveMu: make(chan struct{}, 1)}
-	r.Absences = &Absences{replica: r}
+	r.Absences, r.Slices = &Absences{replica: r}, &Slices{blocks: r.Blocks}
 	return r
 }
 
@@ -142,7 +147,7 @@ type Writer struct {
 
 // Execute runs the payments of an epoch and a slot on top of parent, which is Final or descends from it, adopted or
 // not. It keeps the receipts and overwrites their outcomes, and changes nothing else.
-// Of the header it sets only Ancestors, Count and Receipts: the caller stores the whole one
+// Of the header it sets only Ancestors, Count, Receipts and Extension: the caller stores the whole one
 // in the result before adopting it.
 func (r *Writer) Execute(parent *Executed, epoch chain.Epoch, slot chain.Slot, receipts []chain.Receipt) *Executed {
 	r.executing.Lock()
@@ -164,6 +169,7 @@ func (r *Writer) execute(parent *Executed, epoch chain.Epoch, slot chain.Slot, r
 	executed.governance = executed.layer.Governance()
 	executed.Receipts, executed.Header.Ancestors = receipts, executed.ancestors.Root()
 	executed.Header.Count, executed.Header.Receipts = uint32(len(receipts)), r.receiptsRoot(all, receipts)
+	executed.Header.Extension = r.commitToSlices(parent, executed)
 	return executed
 }
 
@@ -199,7 +205,11 @@ func (r *Writer) VerifyDecoded(parent *Executed, frame Decoded) (*Executed, erro
 	if err != nil {
 		return nil, fmt.Errorf("partial block %d: %w", frame.Header.Seq, err)
 	}
-	return &Executed{Frame: *frame.Frame, governance: layer.Governance(), layer: layer, parties: parties, ancestors: ancestors}, nil
+	executed := &Executed{Frame: *frame.Frame, governance: layer.Governance(), layer: layer, parties: parties, ancestors: ancestors}
+	if err := r.checkSlices(parent, executed); err != nil {
+		return nil, err
+	}
+	return executed, nil
 }
 
 func (r *Writer) after(ancestors chain.Accumulator) ledger.Executor {

@@ -55,6 +55,7 @@ func executeAndAdopt(node *chaintest.Node, slot chain.Slot, subs []*chain.SubBlo
 	header.Slot, header.Index, header.Closes = slot, node.Head().Header.Index+1, header.Part == chain.PartialsPerBlock
 	executed := node.ExecuteSubBlocks(node.Head(), 0, slot, subs, prepared)
 	header.Ancestors, header.Count, header.Receipts = executed.Header.Ancestors, executed.Header.Count, executed.Header.Receipts
+	header.Extension = executed.Header.Extension
 	header.Commit(chain.Hash{}, executed.Receipts, executed.Protocol())
 	header.Sign(chain.Hash{}, chain.NewKey([32]byte{}))
 	executed.Header = header

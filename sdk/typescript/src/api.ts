@@ -30,6 +30,7 @@ export type Reason =
   | "already_paid"
   | "overtaken"
   | "payout_date"
+  | "not_admitted"
   | "withdrawn"
   | "request_cancelled"
   | "refund_overtaken"

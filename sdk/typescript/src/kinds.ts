@@ -5,6 +5,7 @@ import { fromHex } from "./bytes.js";
 import { MalformedError } from "./errors.js";
 import { cancelKind } from "./kind-cancel.js";
 import { captureKind, releaseKind } from "./kind-capture.js";
+import { admitKind, removeKind, setHomeKind } from "./kind-home.js";
 import { keyKinds } from "./kind-keys.js";
 import type { Kind } from "./kind.js";
 import { holdKind, saleKind } from "./sale.js";
@@ -30,6 +31,9 @@ export const KINDS: Kind[] = [
   releaseKind,
   cancelKind,
   payoutKind,
+  setHomeKind,
+  admitKind,
+  removeKind,
   ...keyKinds,
 ];
 

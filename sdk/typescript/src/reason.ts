@@ -17,6 +17,7 @@ export const REASONS: Readonly<Record<Reason, string>> = {
   request_too_old:
     "the network has just been upgraded, and cannot tell whether this request was paid before: ask the shop, and get a new request in a minute",
   payout_date: "the payout's id has no date, or one that is over 31 days ahead or 35 days ago",
+  not_admitted: "the home's keeper has not admitted the account, or did so over seven days ago",
   overtaken: "another attempt at the same payment was declined first, which rules this one out",
   withdrawn: "the payer has called the payment off",
   request_cancelled: "the shop has cancelled the request",
@@ -47,6 +48,7 @@ export const REASON_NUMBERS: Readonly<Record<Reason, number>> = {
   payee_frozen: 11,
   storage_reserve: 15,
   payout_date: 24,
+  not_admitted: 25,
   overtaken: 16,
   withdrawn: 17,
   request_cancelled: 18,

@@ -1,0 +1,155 @@
+package slicing
+
+import (
+	"cmp"
+	"iter"
+	"maps"
+	"slices"
+
+	"kestrel/chain"
+)
+
+// HistoryPartials is for how many partial blocks back a [Directory] knows the homes: ten minutes' worth.
+// It forgets sooner if over historyMoves accounts have moved since.
+const HistoryPartials, historyMoves = 6000, 1 << 20
+
+// A Move is one account's change of home, which holds from the next partial block. A home that is zero is none.
+type Move struct {
+	Account, From, To chain.Address
+	// Place is the index in the partial block of the payment that made it.
+	Place uint32
+}
+
+// A Directory has every account's home after some partial block. It never changes, so any goroutine may use it.
+type Directory struct {
+	table *table
+	homes *trie[household]
+	// log has the moves after the partial block since, the oldest first.
+	log   []logged
+	since uint64
+}
+
+type logged struct {
+	seq   uint64
+	moves []Move
+}
+
+// NewDirectory returns the directory after a partial block, given the accounts that have a home then, and their homes.
+func NewDirectory(seq uint64, homes iter.Seq2[chain.Address, chain.Address]) *Directory {
+	var moves []Move
+	for account, home := range homes {
+		moves = append(moves, Move{Account: account, To: home})
+	}
+	return (&Directory{table: new(table), since: seq}).with(moves)
+}
+
+// HomeOf returns the keeper of an account's home, or zero.
+func (d *Directory) HomeOf(account chain.Address) chain.Address { return d.table.homeOf(account) }
+
+// movesOf returns the moves that some payments make, in order. Their places must rise.
+func movesOf(receipts []chain.Receipt, places []uint32, homeOf func(chain.Address) chain.Address) (moves []Move) {
+	moved := map[chain.Address]chain.Address{}
+	for _, place := range places {
+		account, _ := receipts[place].Mover()
+		from, again := moved[account]
+		if !again {
+			from = homeOf(account)
+		}
+		if to := receipts[place].HomeAfter(from); to != from {
+			moves, moved[account] = append(moves, Move{account, from, to, place}), to
+		}
+	}
+	return moves
+}
+
+// after returns the directory after a partial block with these moves.
+func (d *Directory) after(seq uint64, moves []Move) *Directory {
+	if len(moves) == 0 {
+		return d
+	}
+	next, keep, count := d.with(moves), len(d.log), len(moves)
+	for ; keep > 0; keep-- {
+		if count += len(d.log[keep-1].moves); count > historyMoves || d.log[keep-1].seq+HistoryPartials < seq {
+			next.since = d.log[keep-1].seq
+			break
+		}
+	}
+	next.log = append(slices.Clip(d.log[keep:]), logged{seq, moves})
+	return next
+}
+
+// Before returns the directory as it was after an earlier partial block, or false if that is forgotten.
+func (d *Directory) Before(seq uint64) (_ *Directory, known bool) {
+	if seq < d.since {
+		return nil, false
+	}
+	var back []Move
+	keep := len(d.log)
+	for ; keep > 0 && d.log[keep-1].seq > seq; keep-- {
+		for _, m := range slices.Backward(d.log[keep-1].moves) {
+			back = append(back, Move{Account: m.Account, From: m.To, To: m.From})
+		}
+	}
+	if len(back) == 0 {
+		return d, true
+	}
+	earlier := d.with(back)
+	earlier.log = d.log[:keep]
+	return earlier, true
+}
+
+// Since returns the first seq that Before knows.
+func (d *Directory) Since() uint64 { return d.since }
+
+// with applies moves in order, and leaves the log to the caller.
+func (d *Directory) with(moves []Move) *Directory {
+	net := make(map[chain.Address]Move, len(moves))
+	for _, m := range moves {
+		if first, again := net[m.Account]; again {
+			m.From = first.From
+		}
+		net[m.Account] = m
+	}
+	cells, byHome := make([]cell, 0, len(net)), map[chain.Address][]edit[member]{}
+	for account, m := range net {
+		if m.From != m.To {
+			cells = append(cells, cell{account, m.To})
+			byHome[m.From] = append(byHome[m.From], edit[member]{member(account), true})
+			byHome[m.To] = append(byHome[m.To], edit[member]{member(account), false})
+		}
+	}
+	delete(byHome, chain.Address{})
+	households := make([]edit[household], 0, len(byHome))
+	for _, keeper := range slices.SortedFunc(maps.Keys(byHome), func(a, b chain.Address) int { return compare(&a, &b) }) {
+		edits := byHome[keeper]
+		slices.SortFunc(edits, func(a, b edit[member]) int { return compare(&a.row, &b.row) })
+		members := d.membersOf(keeper).with(edits, 0)
+		households = append(households, edit[household]{household{keeper, members}, members == nil})
+	}
+	return &Directory{table: d.table.with(cells), homes: d.homes.with(households, 0), since: d.since}
+}
+
+func (d *Directory) membersOf(keeper chain.Address) *trie[member] {
+	if rows, _ := d.homes.descend(keeper); len(rows) > 0 && rows[0].keeper == keeper {
+		return rows[0].members
+	}
+	return nil
+}
+
+// Members counts the accounts that have one of a set's homes.
+func (d *Directory) Members(set Set) (count int) {
+	for _, id := range set {
+		count += d.membersOf(chain.Address(id)).size()
+	}
+	return count
+}
+
+// entry says that a receipt is in a home's slice.
+type entry struct {
+	home  ID
+	place uint32
+}
+
+func compareEntries(a, b entry) int {
+	return cmp.Or(compare(&a.home, &b.home), cmp.Compare(a.place, b.place))
+}
