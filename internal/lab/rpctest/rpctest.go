@@ -15,6 +15,7 @@ import (
 	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/lab/ports"
 	"kestrel/internal/node/rpc"
+	"kestrel/internal/node/slicefeed"
 	"kestrel/internal/state/replica"
 	"kestrel/internal/transport"
 )
@@ -23,6 +24,8 @@ import (
 const (
 	Lanes    = 4
 	Accounts = 8
+	// Children is how many sliced nodes a node feeds.
+	Children = 32
 )
 
 // A Cluster is a chain and the nodes that serve it. The chain stands still, for
@@ -41,6 +44,8 @@ type Cluster struct {
 	Shed      func(*chain.Payment) *api.Error
 	Kept      func(ctx context.Context, seq uint64, base *chain.Header) (*chain.Ancestor, *api.Error)
 	Checked   func() bool
+	// WrapSlices does too, as in daemon.Settings.
+	WrapSlices func(slicefeed.Source) slicefeed.Source
 
 	net      transport.Net
 	listen   func() (net.Listener, error)
@@ -111,6 +116,7 @@ func (c *Cluster) Serve(prepared *chaintest.Node, limits rpc.Limits) *Node {
 		health: rpc.Health{CaughtUp: true, Lane: chain.Validator(len(c.Nodes) % Lanes)},
 	}
 	config := rpc.Config{Role: api.RoleReader, Genesis: c.Genesis, Replica: n.Reader, Node: n, Limits: limits, Access: c.Access, SubBlocks: c.SubBlocks, Kept: c.Kept, Shed: c.Shed, Checked: c.Checked, Now: time.Now}
+	config.Slices = n.sliceFeed()
 	config.Voter = func() api.LogEnd {
 		return api.LogEnd{Keys: []chain.PublicKey{n.Network().Key(n.Health().Lane)}}
 	}

@@ -25,6 +25,7 @@ import (
 	"kestrel/internal/node/parallel"
 	"kestrel/internal/node/relay"
 	"kestrel/internal/node/rpc"
+	"kestrel/internal/node/slicefeed"
 	"kestrel/internal/state/bucket"
 	"kestrel/internal/state/genesis"
 	"kestrel/internal/state/replica"
@@ -73,6 +74,8 @@ type Settings struct {
 	AnchorAnywhere bool
 	AnchorDelay    time.Duration
 	Log            *slog.Logger
+	// WrapSlices, if not nil, lets a devnet make the node lie to its sliced children. No flag or file sets it.
+	WrapSlices func(slicefeed.Source) slicefeed.Source
 	// Trace is nil outside benchmarks.
 	Trace monitor.Tracer
 }
@@ -243,6 +246,7 @@ func (d *Daemon) Serve(ctx context.Context, role Role) error {
 			Role: role.Name, Genesis: s.Genesis, Replica: d.Replica.Reader, Node: timed, Log: s.Log, Metrics: d.Metrics,
 			Limits: d.limits(limit.OpenFiles()), Access: s.Access, OldestProtocol: s.OldestProtocol, PrivateMetrics: s.MetricsListener != nil,
 			SubBlocks: role.SubBlocks, Kept: role.Kept, NextNonce: role.NextNonce, Voter: role.Voter, Reports: role.Reports, Checked: checked, Mount: mount, Now: s.Now,
+			Slices: d.sliceFeed(&role),
 		})
 	})
 	return group.Wait()

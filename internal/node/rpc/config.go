@@ -16,6 +16,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/node/slicefeed"
 	"kestrel/internal/state/genesis"
 	"kestrel/internal/state/replica"
 )
@@ -77,6 +78,8 @@ type Config struct {
 	OldestProtocol chain.Protocol
 	// Mount adds handlers for followers, by path. They keep their own limits, and call ChargeSend.
 	Mount map[string]http.Handler
+	// Slices, if not nil, feeds sliced nodes.
+	Slices *slicefeed.Server
 	// SubBlocks fetches a block whose sub-blocks the replica does not hold.
 	SubBlocks func(context.Context, api.BlockParams) (api.Block, error)
 	// Kept fetches the path from a partial block to a later header, if the replica lacks the hashes. It is nil if the upstream lacks them too, and fails if that is not known.

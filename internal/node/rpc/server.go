@@ -16,6 +16,7 @@ import (
 	"kestrel/chain"
 	"kestrel/internal/limit"
 	"kestrel/internal/node/requests"
+	"kestrel/internal/node/slicefeed"
 	"kestrel/internal/node/stream"
 	"kestrel/internal/node/transit"
 	"kestrel/internal/state/replica"
@@ -148,6 +149,9 @@ func (s *server) routes() http.Handler {
 	}
 	mux.HandleFunc("/livez", s.serveLiveness)
 	mux.HandleFunc("/readyz", s.serveReadiness)
+	if s.Slices != nil {
+		mux.HandleFunc(slicefeed.Path, s.serveSlices)
+	}
 	for path, handler := range s.Mount {
 		mux.Handle(path, s.guarded(handler, true))
 	}

@@ -92,3 +92,13 @@ func (s *Slices) homesBefore(h *chain.Header) (*slicing.Directory, error) {
 	}
 	return nil, fmt.Errorf("the homes before partial block %d: %w", h.Seq, ErrPruned)
 }
+
+// Closing returns the anchor of the header that closes the final block which has a partial block.
+func (s *Slices) Closing(seq uint64) (chain.Anchor, error) {
+	v := s.blocks.published.Load()
+	closing, err := s.blocks.seek(v, min(seq, v.final), func(h *chain.Header) bool { return h.Closes })
+	if err != nil {
+		return chain.Anchor{}, err
+	}
+	return s.blocks.anchor(v, closing, closing)
+}

@@ -123,3 +123,14 @@ func appendRising(b []byte, items []uint32, number func(uint32) uint32) []byte {
 	}
 	return b
 }
+
+// Without returns the cut as a parent would pass it on that hides Receipts[i]. It is for the lab, since no child accepts that.
+func (c *Cut) Without(i int) *Cut {
+	forged := *c
+	forged.leaves = slices.Clone(c.leaves)
+	for n := range forged.leaves {
+		l := &forged.leaves[n]
+		l.receipts = slices.DeleteFunc(slices.Clone(l.receipts), func(receipt uint32) bool { return int(receipt) == i })
+	}
+	return &forged
+}
