@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"kestrel/api"
@@ -317,7 +316,6 @@ func TestAChildThatDoesNotReadHoldsUpNobodyAndMissesNothing(t *testing.T) {
 				t.Fatal("the prompt child is behind")
 			}
 		}
-		synctest.Wait()
 		time.Sleep(10 * time.Second)
 		slow.expect(want...)
 	})
@@ -358,7 +356,7 @@ func TestEachLieOfAParentIsCaught(t *testing.T) {
 				t.Fatalf("after %d lies: %v", fault.Lies.Load(), err)
 			}
 			c.Conn.Close()
-			synctest.Wait()
+			time.Sleep(time.Second)
 		}
 	})
 }
@@ -416,7 +414,7 @@ func TestAParentRefusesAnotherChainAndOneChildTooMany(t *testing.T) {
 		_, err = f.dial("", slicefeed.Request{Slices: f.homeOf(keeper)})
 		wantRefusal(t, err, api.CodeTooManyConnections, "no room")
 		last.Conn.Close()
-		synctest.Wait()
+		time.Sleep(time.Second)
 		f.follow(f.homeOf(keeper))
 	})
 }
