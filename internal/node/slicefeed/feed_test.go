@@ -242,7 +242,7 @@ func TestARollbackTakesAMoveBack(t *testing.T) {
 func TestAChildResumesThroughMovesThatAreNoLongerInMemory(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		f := start(t, 5, nil)
-		cursor, leaving := f.node.End(), f.join(shop, shop)
+		cursor := f.node.End()
 		var want []chain.Purchase
 		for i := range 60 {
 			sale := f.Purchase(shopper, shop, 1)
@@ -250,13 +250,14 @@ func TestAChildResumesThroughMovesThatAreNoLongerInMemory(t *testing.T) {
 				want = append(want, sale)
 			}
 			if i == 20 {
-				f.node.Finalize(leaving)
+				want = append(want, f.join(shop, shop))
+				f.node.Finalize(want[len(want)-1])
 			}
 		}
 		resumed := must(f.dial("", slicefeed.Request{Slices: f.homeOf(keeper), Cursor: &cursor}))
-		resumed.expect(append(want, leaving)...)
+		resumed.expect(want...)
 		fresh := must(f.dial("", slicefeed.Request{Slices: f.homeOf(keeper), Back: 50}))
-		if fresh.expect(append(want[11:], leaving)...); resumed.starts != 0 || fresh.starts != 1 {
+		if fresh.expect(want[11:]...); resumed.starts != 0 || fresh.starts != 1 {
 			t.Fatalf("they had %d and %d starts", resumed.starts, fresh.starts)
 		}
 	})
