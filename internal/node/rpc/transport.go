@@ -157,7 +157,9 @@ func (s *server) serveSocket(w http.ResponseWriter, r *http.Request) {
 	}
 	session := s.newSession(opened, from.source)
 	offered := strings.Join(r.Header.Values("Sec-WebSocket-Protocol"), ",")
-	session.version = clientVersionOf(offered)
+	if session.version = clientVersionOf(offered); !session.version.isLibrary { // The libraries judge an event's age themselves.
+		opened.WatchReading()
+	}
 	session.subscriber.Compact = opened.Binary() && strings.Contains(offered, compact.EventsSubprotocol)
 	greeting := api.GreetingOf(offered)
 	viewer := s.guard.viewerOf(r)

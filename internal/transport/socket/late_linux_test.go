@@ -23,8 +23,11 @@ func unread(t *testing.T) *Socket {
 	return s
 }
 
-func TestKnownIssueBytesThatWaitAtTheOtherEndAreNotLate(t *testing.T) {
+func TestKnownIssueBytesThatWaitAtAnEndThatAnswersNoPingsAreNotLate(t *testing.T) {
 	s, now := unread(t), time.Now()
+	s.WatchReading()
+	s.echo.listening.Store(true)
+	s.outbox.writing = true // The socket has no library to flush the ping with.
 	if _, err := s.wire.Write(make([]byte, 4096)); err != nil {
 		t.Fatal(err)
 	}

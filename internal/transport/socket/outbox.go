@@ -59,8 +59,8 @@ type message struct {
 	kind       websocket.MessageType
 	// records counts those that SendRecord has put in it.
 	records int
-	// pong, if not nil, is a whole frame that is written in place of a message.
-	pong []byte
+	// control, if not nil, is a whole frame that is written in place of a message.
+	control []byte
 }
 
 // fullMessage is the size at which a binary message takes no further records. The
@@ -223,8 +223,8 @@ func (s *Socket) write(burst []message) (err error) {
 	defer giveBack(whole)
 	s.wire.cork()
 	for i := 0; i < len(burst) && err == nil; i++ {
-		if m := &burst[i]; m.pong != nil {
-			_, err = s.wire.Write(m.pong)
+		if m := &burst[i]; m.control != nil {
+			_, err = s.plain.Write(m.control)
 			continue
 		} else if len(m.body) > mostHeld {
 			err = s.writeInPieces(m)

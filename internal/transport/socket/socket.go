@@ -14,6 +14,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"sync"
 	"time"
 
@@ -39,8 +40,11 @@ var ErrOversized = errors.New("message too large")
 type Socket struct {
 	frames *websocket.Conn
 	wire   *corkable
+	// plain is what the library writes its frames to. A server's wire lies above TLS, but a client's beneath it.
+	plain  io.Writer
 	limits Limits
 	outbox outbox
+	echo   echo
 	// idle is nil unless this end keeps the connection alive.
 	idle *time.Timer
 	// masks says that this end is the client, whose frames are masked.
@@ -51,7 +55,8 @@ type Socket struct {
 }
 
 func newSocket(limits Limits, masks bool) *Socket {
-	return &Socket{wire: &corkable{patience: limits.WritePatience}, limits: limits, masks: masks, done: make(chan struct{})}
+	wire := &corkable{patience: limits.WritePatience}
+	return &Socket{wire: wire, plain: wire, limits: limits, masks: masks, done: make(chan struct{})}
 }
 
 // open ends the handshake.
@@ -75,7 +80,7 @@ func (s *Socket) Binary() bool {
 func Accept(w http.ResponseWriter, r *http.Request, limits Limits, subprotocols ...string) (*Socket, error) {
 	s := newSocket(limits, false)
 	upgrade := &hijacker{ResponseWriter: w, wire: s.wire}
-	frames, err := websocket.Accept(upgrade, r, &websocket.AcceptOptions{InsecureSkipVerify: true, Subprotocols: subprotocols, OnPingReceived: s.queuePong})
+	frames, err := websocket.Accept(upgrade, r, &websocket.AcceptOptions{InsecureSkipVerify: true, Subprotocols: subprotocols, OnPingReceived: s.queuePong, OnPongReceived: s.hearPong})
 	if err != nil {
 		return nil, err
 	}
@@ -148,7 +153,8 @@ func Dial(ctx context.Context, dial DialFunc, url string, credentials Credential
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
 	options := &websocket.DialOptions{HTTPClient: direct, HTTPHeader: credentials.Authorize(http.Header{}), Subprotocols: subprotocols, OnPingReceived: s.queuePong}
-	frames, response, err := websocket.Dial(ctx, url, options) //nolint:bodyclose // The library closes it.
+	trace := &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) { s.plain = got.Conn }}
+	frames, response, err := websocket.Dial(httptrace.WithClientTrace(ctx, trace), url, options) //nolint:bodyclose // The library closes it.
 	if err == nil {
 		s.open(frames)
 		return s, nil
@@ -187,7 +193,9 @@ func (s *Socket) Read(handle func(message []byte, binary bool)) error {
 
 // ReadThrough is Read for a caller who may hold up or end the reading of a message.
 func (s *Socket) ReadThrough(gate func(message io.Reader) io.Reader, handle func(message []byte, binary bool)) error {
+	s.echo.listening.Store(true)
 	kind, message, err := s.frames.Reader(context.Background())
+	s.echo.listening.Store(false)
 	if err != nil {
 		return err
 	}

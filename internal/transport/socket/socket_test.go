@@ -111,3 +111,15 @@ func TestTheRestOfAnOversizedMessageIsNotRead(t *testing.T) {
 		t.Errorf("the client heard %q, and the server read %d bytes", refusal, counted.read)
 	}
 }
+
+func TestBothEndsAnswerPingsOverTLS(t *testing.T) {
+	server, client := pair(t, roomy)
+	for _, end := range []*Socket{server, client} {
+		go func() { _ = end.Read(func([]byte, bool) {}) }()
+	}
+	for _, end := range []*Socket{server, client} {
+		if err := end.frames.Ping(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
