@@ -45,6 +45,8 @@ type AsOf struct {
 	chain.Position
 	// Stale is set when the node has reason to think that the chain has moved on without it.
 	Stale bool `json:"stale"`
+	// Slow is set while the node's own host delays what it shows. Its answers hold, but another node may have them sooner.
+	Slow bool `json:"slow,omitzero"`
 }
 
 // NetworkParams asks which chain a node serves.

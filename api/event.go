@@ -84,6 +84,8 @@ type Event struct {
 	Cursor Cursor `json:"cursor"`
 	// Stale is set while the node is not current, or the event is old.
 	Stale bool `json:"stale,omitzero"`
+	// Slow is as in AsOf.
+	Slow bool `json:"slow,omitzero"`
 	// Late says that the client library has set Stale, for the event's age. The node had not.
 	Late bool `json:"-"`
 	// Skipped counts the partial blocks that a quiet subscription passed over since its last event.

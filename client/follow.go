@@ -18,7 +18,8 @@ import (
 // it carries on from the same place at another. To carry on after a restart, save an
 // event's Cursor together with what the event caused, and pass it in params.
 //
-// A silence of two partial blocks is enough to make it move, if another node has them. It returns
+// It also listens at the next node, without receipts, and moves there as soon as its own has been 120 ms later in all.
+// A silence of two partial blocks is enough to make it move to any node that has them. It returns
 // to the first node when that is well again. It returns sooner if its link cannot carry the events from
 // another node, and then yields events with Stale set.
 // A Quiet subscription leaves a silent node within half a second while a request of [Client.NewRequest] is unpaid, and else within 600 ms.
@@ -42,8 +43,9 @@ func (c *Client) Follow(ctx context.Context, params api.SubscribeParams) iter.Se
 // follow is Follow, and with asks for a loop that asks the nodes questions of its own.
 func (c *Client) follow(ctx context.Context, params api.SubscribeParams, asks bool) iter.Seq2[api.Event, error] {
 	return func(yield func(api.Event, error) bool) {
-		f := &follower{tour: c.nodes.tour(), params: params, asks: asks, yield: yield, lookout: retry.NewLookout(len(c.nodes.links)), poll: retry.NewPoll(len(c.nodes.links))}
+		f := &follower{tour: c.nodes.tour(), params: params, asks: asks, yield: yield, lookout: retry.NewLookout(len(c.nodes.links), params.Quiet), poll: retry.NewPoll(len(c.nodes.links))}
 		f.params = withNodesCursor(params)
+		defer func() { f.standby.close() }()
 		for {
 			err := f.visit(ctx)
 			if errors.Is(err, errMoved) {
@@ -103,6 +105,7 @@ type follower struct {
 	yield   func(api.Event, error) bool
 	trail   trail
 	lookout *retry.Lookout
+	standby *standby
 	pace    retry.Pace
 	// poll holds what the nodes have said about the cursor, and opened is how far the present one had got at the start of the visit.
 	poll   retry.Poll
@@ -129,7 +132,7 @@ func (f *follower) visit(ctx context.Context) error {
 			return err
 		}
 	}
-	l, err := f.nodes.dial(ctx, f.Node)
+	l, err := f.connect(ctx)
 	if err != nil {
 		return err
 	}
@@ -194,19 +197,13 @@ func (f *follower) listen(ctx context.Context, l *link, events chan api.Event) (
 		}
 		select {
 		case event := <-events:
-			if err := f.nodes.known.stopped(); err != nil {
-				return err
-			}
-			if l.isLeftBehind(f.nodes.known.network(), event.Position.Seq, event.Stale) {
-				event.Conflict, event.Stale = true, true
-			}
-			f.noteBytes(l)
-			f.refreshLock(ctx, &event)
-			if err = f.take(event, askHead); err == nil {
-				lookout.Heard(&event, uptime()) // An event that was refused is no step forward.
-				err = f.afterEvent()
-			}
+			err = f.handle(ctx, l, &event, askHead)
 			silence.Reset(lookout.Stretch(patience))
+		case event := <-f.standby.heard():
+			lookout.Standby.Heard(&event, uptime())
+			err = f.compare(ctx, l, len(events))
+		case <-time.After(lookout.Standby.Due() - uptime()):
+			err = f.compare(ctx, l, len(events))
 		case <-look:
 			for _, node := range lookout.Look(uptime()) {
 				go f.nodes.scout(ctx, node, sightings)
@@ -234,6 +231,24 @@ func (f *follower) listen(ctx context.Context, l *link, events chan api.Event) (
 		}
 	}
 	return err
+}
+
+func (f *follower) handle(ctx context.Context, l *link, event *api.Event, askHead func()) error {
+	if err := f.nodes.known.stopped(); err != nil {
+		return err
+	}
+	if l.isLeftBehind(f.nodes.known.network(), event.Position.Seq, event.Stale) {
+		event.Conflict, event.Stale = true, true
+	}
+	f.noteBytes(l)
+	f.refreshLock(ctx, event)
+	began := uptime()
+	if err := f.take(*event, askHead); err != nil {
+		return err // An event that was refused is no step forward.
+	}
+	f.lookout.Standby.Busy(began, uptime())
+	f.lookout.Heard(event, uptime())
+	return f.afterEvent()
 }
 
 // offer sends only to a receiver that is waiting.

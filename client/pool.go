@@ -154,6 +154,13 @@ func (p *pool) heard(node int, asOf api.AsOf) {
 	if p.watches[node].heard(asOf.Seq); !asOf.Stale {
 		p.advisor.Answered(node)
 	}
+	p.noteSlowness(node, asOf)
+}
+
+func (p *pool) noteSlowness(node int, asOf api.AsOf) {
+	if asOf.Slow {
+		p.advisor.Slow(node, uptime())
+	}
 }
 
 // recall asks in the background whether the nearer nodes that did not answer are back.

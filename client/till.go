@@ -10,7 +10,6 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
-	"kestrel/internal/clienttrace"
 	"kestrel/internal/retry"
 	"kestrel/internal/verdict"
 )
@@ -21,7 +20,7 @@ var ErrRequestExpired = errors.New("the request expired unpaid")
 
 // AwaitRequest waits until somebody has paid a request at the level or higher, and returns the first
 // such receipt, checked against the validators' keys. Any error but [ErrRequestExpired], which [ErrRequestCancelled] wraps, leaves open
-// whether the request was paid.
+// whether the request was paid. It asks two nodes at once, and takes the first proof.
 //
 // A till may call it at any time, also after a restart of its own. Any node knows a request that lasts a minute or more
 // until [chain.RequestMemory] after its expiry, and a briefer one as long as it keeps its history. [Index.RequestStatus] outlasts both.
@@ -189,22 +188,8 @@ func (t *till) step(ctx context.Context) (receipt Receipt, err error) {
 	question := api.RequestParams{
 		Request: t.request, Wait: level, TimeoutMS: int(hold.Milliseconds()), Proof: true, Declines: t.declined != nil, AfterDecline: t.lastDecline,
 	}
-	t.Node, err = t.nodes.watches[t.Node].during(ctx, func(ctx context.Context) error {
-		l, err := t.nodes.link(ctx, t.Node)
-		if err != nil {
-			return err
-		}
-		var answer api.Payment
-		report := clienttrace.AskRequest(ctx, l.node)
-		err = t.nodes.call(ctx, l, hold, api.MethodRequest, question, &answer)
-		if report(&answer, err); err == nil && answer.State == api.StateCancelled {
-			return t.judgeCancelled(ctx, &answer)
-		} else if err == nil {
-			receipt, err = t.judge(l, &answer)
-		}
-		if errors.Is(err, ErrRequestExpired) {
-			return cmp.Or(t.confirmExpiry(ctx, l, absentee{request: &t.request}, t.wanted), err)
-		}
+	t.Node, err = t.nodes.watches[t.Node].during(ctx, func(ctx context.Context) (err error) {
+		receipt, err = t.race(ctx, question)
 		return err
 	})
 	return receipt, err

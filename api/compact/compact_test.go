@@ -60,6 +60,7 @@ func readAll(r *AnswerReader, message []byte) (answers []Answer, err error) {
 func TestAnswersInAnyOrderArriveAsTheyWereWritten(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		positions := rapid.SliceOfN(rapid.Make[api.AsOf](), 2, 2).Draw(t, "positions")
+		positions[0].Slow, positions[1].Slow = false, false // Only a response in JSON has that.
 		acceptances := rapid.SliceOfN(rapid.Make[api.Acceptance](), 2, 2).Draw(t, "acceptances")
 		var w AnswerWriter
 		var r AnswerReader

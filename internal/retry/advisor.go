@@ -44,6 +44,8 @@ const (
 	// A node that failed gets one payment after firstProbe, and then at doubling intervals, until it serves one in time.
 	firstProbe = time.Second
 	lastProbe  = 32 * time.Second
+	// A node that calls itself slow is passed over for so long, unless all others are worse.
+	slowFor = 5 * time.Second
 )
 
 // An Advisor remembers which of a client's nodes have failed, how long payments
@@ -84,9 +86,11 @@ type suspicion struct {
 	// unanswered says that the node has left a question open for too long. No payment probes it: it is asked for its status, from recallAt on.
 	unanswered bool
 	recallAt   time.Duration
+	// slowUntil is set while the node counts as slow on its own word. That is milder than any failure.
+	slowUntil time.Duration
 }
 
-func (s suspicion) held() bool { return s.interval > 0 || s.unanswered }
+func (s suspicion) held() bool { return s.interval > 0 || s.unanswered || s.slowUntil > 0 }
 
 // milder reports whether its node is a better bet than the other's. When the whole chain has
 // been slow every node is suspected, and those that still accept payments must then come first.
@@ -127,6 +131,22 @@ func (a *Advisor) Unanswered(node int, now time.Duration) {
 	a.nodes[node].unanswered, a.nodes[node].recallAt = true, now
 }
 
+// Slow spares later operations a node that has called itself so.
+func (a *Advisor) Slow(node int, now time.Duration) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.nodes[node].slowUntil = now + slowFor
+}
+
+// forgetSlowness gives another chance to the nodes that have not called themselves slow lately.
+func (a *Advisor) forgetSlowness(now time.Duration) {
+	for node := range a.nodes {
+		if now >= a.nodes[node].slowUntil {
+			a.nodes[node].slowUntil = 0
+		}
+	}
+}
+
 // Answered notes that a node has told its status, and is current.
 func (a *Advisor) Answered(node int) {
 	a.mu.Lock()
@@ -138,6 +158,7 @@ func (a *Advisor) Answered(node int) {
 func (a *Advisor) Recall(now time.Duration) (nodes []int) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	a.forgetSlowness(now)
 	for node := 0; node < len(a.nodes) && a.nodes[node].held(); node++ {
 		if s := &a.nodes[node]; s.unanswered && now >= s.recallAt {
 			s.recallAt, nodes = now+firstProbe, append(nodes, node)
@@ -192,9 +213,10 @@ func (a *Advisor) best(except int) int {
 
 // bestOrProbe is best, unless a nearer node is due another chance.
 func (a *Advisor) bestOrProbe(now time.Duration) int {
+	a.forgetSlowness(now)
 	best := a.best(-1)
 	for node := range best {
-		if s := &a.nodes[node]; now >= s.probeAt && !s.unanswered {
+		if s := &a.nodes[node]; now >= s.probeAt && !s.unanswered && s.slowUntil == 0 {
 			s.interval = min(2*s.interval, lastProbe)
 			s.probeAt = now + s.interval
 			return node

@@ -13,7 +13,7 @@ func currentAt(seq uint64) api.AsOf { return api.AsOf{Position: chain.Position{S
 // afterLevelAnswers returns a lookout whose first node has been silent since partial block 50, at time 0.
 // Some nodes have answered its first round of questions with nothing new.
 func afterLevelAnswers(nodes ...int) *Lookout {
-	lookout := NewLookout(4)
+	lookout := NewLookout(4, false)
 	lookout.Opened(0, 50, 0)
 	for _, node := range lookout.Look(220 * ms) {
 		if slices.Contains(nodes, node) {

@@ -46,6 +46,9 @@ const (
 // A large event can look like a silence, and the next node would begin it afresh. So while its bytes arrive, a move waits for its end.
 // Where they cannot be seen, as in a browser, each visit that ends in silence doubles the waits, and each step forward halves them.
 type Lookout struct {
+	// Standby tells when the node is late, though not silent.
+	Standby Standby
+
 	node   int
 	others candidates
 	// head is the latest partial block that the node is known to have, and heardAt when it last showed one.
@@ -74,13 +77,16 @@ type Lookout struct {
 }
 
 // NewLookout returns the lookout of a subscriber with so many nodes.
-func NewLookout(nodes int) *Lookout { return &Lookout{others: candidates{nodes: nodes}} }
+func NewLookout(nodes int, quiet bool) *Lookout {
+	return &Lookout{Standby: newStandby(nodes, quiet), others: candidates{nodes: nodes}}
+}
 
 // Opened begins a visit to a node that had reached the seq head.
 func (l *Lookout) Opened(node int, head uint64, now time.Duration) {
 	l.node, l.head, l.heardAt, l.pacedUntil = node, head, now, now
 	l.openedAt, l.lookAt, l.fruitful = now, now+l.Stretch(firstLook), false
 	l.planLookHome(now)
+	l.Standby.opened(node, head, now)
 	l.leaving, l.lags, l.slip, l.slowUntil, l.halt = false, false, 0, 0, halt{}
 }
 
@@ -126,7 +132,7 @@ func (l *Lookout) Leaves(now time.Duration) (node int, leaves bool) {
 
 // Heard takes note of an event.
 func (l *Lookout) Heard(event *api.Event, now time.Duration) {
-	if !event.Stale {
+	if l.Standby.shown(event, now); !event.Stale {
 		l.stayUntil = 0
 	}
 	if event.Type != api.EventHeartbeat || event.Skipped > 0 {
@@ -203,7 +209,7 @@ func (l *Lookout) Prefers(node int, asOf api.AsOf, now time.Duration) bool {
 			l.outpacedBy(node, asOf.Seq, now)
 			return false
 		}
-		return node == 0 && l.fruitful && now >= l.restUntil && asOf.Seq >= l.head
+		return node == 0 && l.fruitful && now >= max(l.restUntil, l.Standby.shunnedUntil) && asOf.Seq >= l.head && !asOf.Slow
 	case asOf.Seq < l.head+lead:
 		return false
 	case l.arrivingAt > l.heardAt && now-l.arrivingAt < l.Stretch(firstLook):
@@ -213,6 +219,19 @@ func (l *Lookout) Prefers(node int, asOf api.AsOf, now time.Duration) bool {
 		l.GaveUp()
 		return true
 	}
+}
+
+// Outrun reports whether the node has been late against the standby for long enough. If so, the subscriber must move there.
+// The node is not to blame for an event whose bytes are arriving, or that has been too slow at another node too.
+func (l *Lookout) Outrun(now time.Duration) (node int, outrun bool) {
+	s := &l.Standby
+	if s.reckon(now); l.Stays(now) || l.doublings > 0 || l.arrivingAt > l.heardAt && now-l.arrivingAt < firstLook {
+		s.late = 0
+	}
+	if outrun = s.outrun(now); outrun {
+		l.GaveUp()
+	}
+	return s.other.node, outrun
 }
 
 // outpacedBy plans a move, after the next event, to a node that slow events have let get ahead to this seq.

@@ -57,7 +57,8 @@ func (l *Load) layOut() {
 	for _, validator := range l.validators {
 		l.lanesFrom = append(l.lanesFrom, l.byDistance(validator.clientSite, l.validators))
 		if config.Clients == Shipped {
-			l.wallets = append(l.wallets, newShippedClient(validator.from(validator.clientSite), l.lanesFrom[validator.index]))
+			nodes := NodeList(validator.from(validator.clientSite), uint64(validator.index), l.lanesFrom[validator.index])
+			l.wallets = append(l.wallets, newShippedClient(nodes))
 		}
 	}
 }

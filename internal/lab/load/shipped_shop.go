@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kestrel/api"
+	"kestrel/client"
 	"kestrel/internal/retry"
 	"kestrel/internal/wait"
 )
@@ -24,12 +25,24 @@ type shippedShop struct {
 	heardAt time.Duration
 	leave   context.CancelFunc
 	// moved says that the visit ends because another node is better, and not in a failure.
-	moved bool
+	moved   bool
+	standby *standby
 }
 
+// A standby is the shop's second subscription: see [retry.Standby]. Its events are shown to nobody, and so are not recorded.
+type standby struct {
+	node int
+	stop context.CancelFunc
+	// conn and subscription are set once it is open.
+	conn         *client.Conn
+	subscription uint64
+}
+
+func (s *shop) nodeList() []*node { return ShopList(s.home, uint64(s.home.index), s.sources) }
+
 func newShippedShop(plain *shop) *shippedShop {
-	s := &shippedShop{shop: plain, client: newShippedClient(plain.home, plain.sources)}
-	s.lookout = retry.NewLookout(len(s.client.nodes))
+	s := &shippedShop{shop: plain, client: newShippedClient(plain.nodeList())}
+	s.lookout = retry.NewLookout(len(s.client.nodes), false)
 	handle := s.subscriber.handle
 	s.subscriber.handle = func(event *api.Event, arrived time.Time) {
 		handle(event, arrived)
@@ -50,6 +63,7 @@ func (s *shippedShop) run(ctx context.Context) {
 	// A shop that began before its connections were open would find every node down.
 	await(ctx, attachPatience, s.home.connected)
 	s.course = s.client.advisor.Begin()
+	defer s.takeStandby(-1)
 	for pause := time.Duration(0); wait.For(ctx, pause); {
 		s.visit(ctx)
 		s.mu.Lock()
@@ -68,17 +82,24 @@ func (s *shippedShop) visit(ctx context.Context) {
 	ctx, leave := context.WithCancel(ctx)
 	s.mu.Lock()
 	s.opened, s.heardAt, s.leave, s.moved = false, s.now(), leave, false
-	source := s.client.nodes[s.course.Node]
+	node := s.course.Node
 	s.mu.Unlock()
+	source, conn := s.client.nodes[node], s.takeStandby(node)
 	var watching sync.WaitGroup
 	watching.Go(func() {
 		for wait.For(ctx, sweepInterval/2) {
+			s.compare(ctx)
 			for _, node := range s.look() {
 				watching.Go(func() { s.scout(ctx, node) })
 			}
 		}
 	})
-	s.subscriber.visit(ctx, source)
+	if conn == nil {
+		s.subscriber.visit(ctx, source)
+	} else {
+		s.subscriber.followOn(ctx, source, conn)
+		conn.Close()
+	}
 	leave()
 	watching.Wait()
 }
@@ -117,5 +138,65 @@ func (s *shippedShop) scout(ctx context.Context, node int) {
 	if ctx.Err() == nil && s.lookout.Prefers(node, status.AsOf, s.now()) {
 		s.course.Node, s.moved = node, true
 		s.leave()
+	}
+}
+
+// compare moves to the standby if that has outrun the shop's node, and replaces it when that is due.
+func (s *shippedShop) compare(ctx context.Context) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.opened || ctx.Err() != nil {
+		return
+	}
+	if node, outrun := s.lookout.Outrun(s.now()); outrun {
+		s.course.Node, s.moved = node, true
+		s.leave()
+	} else if node, renew := s.lookout.Standby.Renew(s.now()); renew {
+		s.standby.close()
+		s.standby = &standby{node: node}
+		ctx, s.standby.stop = context.WithCancel(ctx)
+		go s.openStandby(ctx, s.standby)
+	}
+}
+
+func (s *shippedShop) openStandby(ctx context.Context, second *standby) {
+	n := s.client.nodes[second.node]
+	conn, err := client.DialWith(ctx, n.URL, n.config())
+	if err != nil {
+		return
+	}
+	opened, err := conn.Subscribe(ctx, retry.StandbyParams(api.SubscribeParams{}), func(event api.Event) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if ctx.Err() == nil {
+			s.lookout.Standby.Heard(&event, s.now())
+		}
+	})
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if second.conn, second.subscription = conn, opened.Subscription; err != nil || ctx.Err() != nil {
+		second.close()
+	}
+}
+
+// takeStandby ends the standby. If that is at the node, it returns the connection.
+func (s *shippedShop) takeStandby(node int) (conn *client.Conn) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if second := s.standby; second != nil && second.node == node && second.conn != nil && second.conn.Err() == nil {
+		conn, second.conn = second.conn, nil
+		conn.Unsubscribe(second.subscription)
+	}
+	s.standby.close()
+	s.standby = nil
+	return conn
+}
+
+func (s *standby) close() {
+	if s == nil {
+		return
+	}
+	if s.stop(); s.conn != nil {
+		s.conn.Close()
 	}
 }

@@ -56,7 +56,7 @@ func (l *Load) connectTills(ctx context.Context) error {
 }
 
 func (s *shop) tillNodes() []*node {
-	nodes := newShippedClient(s.home, s.sources).nodes
+	nodes := s.nodeList()
 	return nodes[:min(len(nodes), mostTapNodes)]
 }
 

@@ -78,7 +78,7 @@ func TestAShippedWalletSendsAgainAfterARevocation(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			till := newConnectedTill()
 			p := till.purchase
-			p.pursuit = newShippedClient(till.validators[0], till.lanesFrom[0]).begin(0)
+			p.pursuit = newShippedClient(NodeList(till.validators[0], 0, till.lanesFrom[0])).begin(0)
 			first, latest := &send{state: sendAccepted, lastSlot: 1}, p.pursuit.nextSend(p, 0)
 			p.rowsSent, p.accepted, p.sends = 1, true, []*send{first, latest}
 
@@ -113,7 +113,7 @@ func TestABacklogIsLookedAtRarelyButStillAskedAbout(t *testing.T) {
 func TestAWalletLeavesALostValidatorBeforeItsAlarm(t *testing.T) {
 	till := newConnectedTill()
 	p, watch := till.purchase, healthWatch{}
-	p.pursuit = newShippedClient(till.validators[0], till.lanesFrom[0]).begin(0)
+	p.pursuit = newShippedClient(NodeList(till.validators[0], 0, till.lanesFrom[0])).begin(0)
 	p.rowsSent, p.sends = 1, []*send{p.pursuit.nextSend(p, 0)}
 	if limit, _ := p.pursuit.HedgeAfter(retry.Acceptance); till.nextLook(p, ms) != limit || watch.anyWorse(till.validators) {
 		t.Errorf("it hedges after %v, and its next look is at %v", limit, till.nextLook(p, ms))

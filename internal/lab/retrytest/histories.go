@@ -74,8 +74,8 @@ type Archives struct {
 	thin    [mostArchives]atomic.Bool
 	unpaid  atomic.Bool
 	tapped  chan struct{}
-	// bursts and far hold each node's milliseconds.
-	bursts, far [mostArchives]atomic.Uint64
+	// These hold each node's milliseconds.
+	bursts, far, late [mostArchives]atomic.Uint64
 	// nodes holds each node's archive, large the sizes of events by their seqs, and hidden their delays.
 	nodes         [mostArchives]atomic.Pointer[archive]
 	large, hidden sync.Map
@@ -83,7 +83,7 @@ type Archives struct {
 
 // An archive holds the seqs from oldest on. It is stale if it has a last one.
 type archive struct {
-	frozen, proxied           bool
+	frozen, proxied, slow     bool
 	down, hasRestart, unbegun bool
 	oldest, last              uint64
 }
@@ -131,6 +131,8 @@ func (a *Archives) Play(t *testing.T, h *History, call func(ctx context.Context,
 			a.bursts[numbers[0]].Store(numbers[1])
 		case "far":
 			a.far[numbers[0]].Store(numbers[1])
+		case "late":
+			a.late[numbers[0]].Store(numbers[1])
 		case "tap":
 			close(a.tapped)
 		case "unpaid":
@@ -168,7 +170,7 @@ func archiveOf(state string, seq uint64) *archive {
 	case "abandoned":
 		return &archive{hasRestart: true, oldest: 1, last: StartSeq}
 	}
-	return &archive{down: state == "down", frozen: state == "frozen", proxied: state == "later", oldest: seq}
+	return &archive{down: state == "down", frozen: state == "frozen", proxied: state == "later", slow: state == "slow", oldest: seq}
 }
 
 // DialContext connects to the nodes.
@@ -197,7 +199,8 @@ func (a *Archives) asOf(node int) api.AsOf {
 	if last := a.nodes[node].Load().last; last != 0 {
 		return api.AsOf{Position: chain.Position{Seq: last}, Stale: true}
 	}
-	return api.AsOf{Position: chain.Position{Seq: StartSeq + uint64(time.Since(a.began)/chain.PartialInterval)}}
+	age := time.Since(a.began) - time.Duration(a.late[node].Load())*time.Millisecond
+	return api.AsOf{Position: chain.Position{Seq: uint64(StartSeq + age/chain.PartialInterval)}, Slow: a.nodes[node].Load().slow}
 }
 
 func (a *Archives) serve(node int, w http.ResponseWriter, r *http.Request) {
@@ -211,6 +214,7 @@ func (a *Archives) serve(node int, w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	defer s.Close()
+	unsubscribe := func() {}
 	handle := func(message []byte, _ bool) {
 		var call request
 		if err := json.Unmarshal(message, &call); err != nil {
@@ -227,14 +231,18 @@ func (a *Archives) serve(node int, w http.ResponseWriter, r *http.Request) {
 			}
 		}
 		if call.Method == api.MethodRequest {
-			go func() { <-a.tapped; reply() }()
+			go func() { <-a.tapped; time.Sleep(time.Duration(a.late[node].Load()) * time.Millisecond); reply() }()
 		} else if far := a.far[node].Load(); far > 0 && call.Method == api.MethodStatus {
 			time.AfterFunc(time.Duration(far)*time.Millisecond, reply)
 		} else {
 			reply()
 		}
 		if opened, ok := result.(api.Subscription); ok {
-			go a.stream(node, s, numbersIn([]string{string(opened.Cursor)})[0], call.Params.Quiet)
+			ended := make(chan struct{})
+			unsubscribe = sync.OnceFunc(func() { close(ended) })
+			go a.stream(node, s, numbersIn([]string{string(opened.Cursor)})[0], &call, ended)
+		} else if call.Method == api.MethodUnsubscribe {
+			unsubscribe()
 		}
 	}
 	for err == nil {
@@ -280,9 +288,8 @@ func (a *Archives) answer(node int, call *request) (any, *api.Error) {
 }
 
 // stream sends the partial blocks after a seq, or a heartbeat while there is none.
-func (a *Archives) stream(node int, s *socket.Socket, seq uint64, quiet bool) {
-	defer s.Close()
-	told := seq
+func (a *Archives) stream(node int, s *socket.Socket, seq uint64, call *request, ended <-chan struct{}) {
+	told, quiet := seq, call.Params.Quiet
 	for has := a.nodes[node].Load(); !has.down; has = a.nodes[node].Load() {
 		asOf, kind, pause := a.asOf(node), api.EventPartial, time.Duration(0)
 		switch {
@@ -294,13 +301,8 @@ func (a *Archives) stream(node int, s *socket.Socket, seq uint64, quiet bool) {
 			kind, pause = api.EventHeartbeat, chain.PartialInterval
 		}
 		padding := ""
-		for _, which := range []uint64{0, seq} {
-			if size, ok := a.large.Load(which); ok && kind == api.EventPartial {
-				padding = strings.Repeat("x", size.(int))
-			}
-		}
-		if delay, ok := a.hidden.Load(seq); ok && kind == api.EventPartial {
-			pause = delay.(time.Duration)
+		if kind == api.EventPartial && !call.Params.NoReceipts {
+			padding, pause = a.bulkOf(seq)
 		}
 		if kind == api.EventPartial && seq%3 == 0 {
 			pause += time.Duration(a.bursts[node].Load()) * time.Millisecond
@@ -308,9 +310,11 @@ func (a *Archives) stream(node int, s *socket.Socket, seq uint64, quiet bool) {
 		select {
 		case <-s.Done():
 			return
+		case <-ended:
+			return
 		case <-time.After(pause + time.Millisecond/4):
 		}
-		event := api.Event{Type: kind, Position: chain.Position{Seq: seq}, Cursor: api.Cursor(fmt.Sprint(seq)), Stale: asOf.Stale}
+		event := api.Event{Type: kind, Position: chain.Position{Seq: seq}, Cursor: api.Cursor(fmt.Sprint(seq)), Stale: asOf.Stale, Slow: asOf.Slow}
 		if a.nodes[node].Load().frozen || quiet && (kind != api.EventPartial || seq%quietStep != 0) {
 			continue
 		} else if quiet {
@@ -318,6 +322,20 @@ func (a *Archives) stream(node int, s *socket.Socket, seq uint64, quiet bool) {
 		}
 		send(s, map[string]any{"params": api.Notification{Event: event}, "padding": padding})
 	}
+	s.Close()
+}
+
+// bulkOf returns what stands for a partial block's receipts, and for how long they hide it.
+func (a *Archives) bulkOf(seq uint64) (padding string, hidden time.Duration) {
+	for _, which := range []uint64{0, seq} {
+		if size, ok := a.large.Load(which); ok {
+			padding = strings.Repeat("x", size.(int))
+		}
+	}
+	if delay, ok := a.hidden.Load(seq); ok {
+		hidden = delay.(time.Duration)
+	}
+	return padding, hidden
 }
 
 func send(s *socket.Socket, message map[string]any) {

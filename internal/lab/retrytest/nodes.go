@@ -78,8 +78,9 @@ type request struct {
 	Params struct {
 		api.PaymentParams
 		// Number is that of a block.
-		Number uint64 `json:"number"`
-		Quiet  bool   `json:"quiet"`
+		Number     uint64 `json:"number"`
+		Quiet      bool   `json:"quiet"`
+		NoReceipts bool   `json:"no_receipts"`
 	} `json:"params"`
 }
 

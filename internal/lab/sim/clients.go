@@ -128,10 +128,10 @@ func (c *clients) layOut() {
 		first, rings := len(c.shops), r.byDistance(site, sources)
 		for _, home := range rings[0] {
 			s := &shop{clients: c, index: len(c.shops), sharers: len(rings[0]), head: origin, locked: origin}
-			for _, node := range load.NodeList(home, uint64(home.id), rings) {
+			for _, node := range load.ShopList(home, uint64(home.id), rings) {
 				s.lines = append(s.lines, lines[node.id])
 			}
-			s.lookout = retry.NewLookout(len(s.lines))
+			s.lookout = retry.NewLookout(len(s.lines), false)
 			s.course, c.shops = retry.NewAdvisor(len(s.lines), 0).Begin(), append(c.shops, s)
 		}
 		for i, home := range validators {

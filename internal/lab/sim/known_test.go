@@ -1,10 +1,8 @@
 package sim
 
 import (
-	"fmt"
 	"math"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -191,18 +189,4 @@ func TestKnownIssueALaneOnAThinLinkRefusesABurstThatFits(t *testing.T) {
 	r := runSafely(t, lightScenario(t, `"validators": 5, "readers": 0, "rate": 2100, "duration": "3s", "bursts": "2000/1s",
 		"faults": [{"at": "0s", "do": "throttle", "target": "validators:0-4", "mbit": 22}]`))
 	knownissue.Expect(t, "payments are refused", r.Misses[NeedlessRefusal] > 0)
-}
-
-// The read nodes of other sites would show a payment sooner.
-func TestKnownIssueShopsStayWithAReadNodeThatGrowsSlow(t *testing.T) {
-	if testing.Short() || raceDetector {
-		t.Skip("it simulates a busy network")
-	}
-	t.Parallel()
-	var faults []string
-	for second := range 5 {
-		faults = append(faults, fmt.Sprintf(`{"at": "%ds", "do": "slow", "target": "readers:0", "by": "60ms"}`, second))
-	}
-	r := runSafely(t, lightScenario(t, `"validators": 5, "rate": 300, "duration": "12s", "faults": [`+strings.Join(faults, ",")+`]`))
-	knownissue.Expect(t, "its shops still wait for over 400 ms, seven seconds later", r.Figures[LastSecond] > 400)
 }

@@ -12,6 +12,9 @@ import (
 // shopHeartbeat is how long a node lets a subscription go without an event.
 const shopHeartbeat = 400 * ms
 
+// bareEventBytes is the size of an event without receipts.
+const bareEventBytes = 270
+
 // A line is the connection from a site's clients to one node. It is dialled again whenever it ends.
 type line struct {
 	from    *host
@@ -46,6 +49,7 @@ type shop struct {
 	// visit is nil while it pauses between nodes, and opened says that its node has answered.
 	visit   *subscription
 	opened  bool
+	standby *subscription
 	lookout *retry.Lookout
 	heardAt time.Duration
 
@@ -105,6 +109,9 @@ func (sub *subscription) event(kind api.EventType, at *partial, take func()) (de
 	sub.toldAt, sub.toldStale = w.now, !sub.server.current()
 	event := &api.Event{Type: kind, Position: chain.Position{Seq: at.Seq}, Stale: sub.toldStale}
 	return func() {
+		if s.standby == sub {
+			s.lookout.Standby.Heard(event, w.now)
+		}
 		if s.visit != sub {
 			return
 		}
@@ -126,14 +133,44 @@ func (sub *subscription) beat() {
 	}
 }
 
+// standBy replaces the shop's second subscription with one at a node. It brings no receipts.
+func (s *shop) standBy(node int) {
+	w, l := s.clients.w, s.lines[node]
+	sub := &subscription{feed: feed{server: l.to, conn: l.conn}, shop: s}
+	sub.sendPartial = func(p *partial) (int, func()) { return bareEventBytes, sub.event(api.EventPartial, p, nil) }
+	sub.sendLock = func(p *partial) (int, func()) { return bareEventBytes, sub.event(api.EventLocked, p, nil) }
+	s.standby.end()
+	s.standby = sub
+	l.conn.send(l.from, smallBytes, func() {
+		if s.standby == sub {
+			sub.sent, sub.sentLock, sub.toldAt, l.to.subscriptions = l.to.locked, l.to.locked, w.now, append(l.to.subscriptions, sub)
+			sub.pump()
+		}
+	})
+}
+
+func (sub *subscription) end() {
+	if sub != nil {
+		sub.server.subscriptions = slices.DeleteFunc(sub.server.subscriptions, func(other *subscription) bool { return other == sub })
+		sub.sent = nil
+	}
+}
+
 // leave closes the connection, as the clients do, so that what the node has queued is never sent. But here others may share it.
 func (s *shop) leave() {
 	sub := s.visit
-	sub.server.subscriptions = slices.DeleteFunc(sub.server.subscriptions, func(other *subscription) bool { return other == sub })
-	s.visit, sub.sent = nil, nil
+	sub.end()
+	s.standby.end()
+	s.visit, s.standby = nil, nil
 	if sub.server.validator == nil && sub.conn.isOpen() && !slices.ContainsFunc(sub.server.subscriptions, func(other *subscription) bool { return other.conn == sub.conn }) {
 		sub.conn.close(s.lines[0].from)
 	}
+}
+
+func (s *shop) moveTo(node int) {
+	s.leave()
+	s.course.Node = node
+	s.subscribe()
 }
 
 func (s *shop) fail() {
@@ -153,15 +190,19 @@ func (s *shop) look() {
 	case visit.conn.openedAt > s.heardAt: // It asked while the line was being dialled.
 		s.subscribe()
 	case s.opened:
+		if node, outrun := s.lookout.Outrun(w.now); outrun {
+			s.moveTo(node)
+			return
+		} else if node, renew := s.lookout.Standby.Renew(w.now); renew {
+			s.standBy(node)
+		}
 		for _, node := range s.lookout.Look(w.now) {
 			l := s.lines[node]
 			l.call(func() func() {
 				asOf := api.AsOf{Position: chain.Position{Seq: l.to.head.Seq}, Stale: !l.to.current()}
 				return func() {
 					if s.visit == visit && s.lookout.Prefers(node, asOf, w.now) {
-						s.leave()
-						s.course.Node = node
-						s.subscribe()
+						s.moveTo(node)
 					}
 				}
 			})

@@ -64,7 +64,10 @@ func appendAsOf(b []byte, asOf api.AsOf) []byte {
 	b = appendNumber(b, `,"block":`, asOf.Block)
 	b = appendNumber(b, `,"part":`, uint64(asOf.Part))
 	b = appendHex(b, `,"hash":`, asOf.Hash[:])
-	return append(strconv.AppendBool(append(b, `,"stale":`...), asOf.Stale), '}')
+	if b = strconv.AppendBool(append(b, `,"stale":`...), asOf.Stale); asOf.Slow {
+		b = append(b, `,"slow":true`...)
+	}
+	return append(b, '}')
 }
 
 // ReceiptSize is about how many bytes Receipt appends.

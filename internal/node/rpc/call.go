@@ -345,7 +345,7 @@ func (c *call) failAt(err *api.Error, asOf api.AsOf) {
 
 // accept answers a send with its acceptance.
 func (c *call) accept(id chain.ID, acceptance api.Acceptance, asOf api.AsOf) {
-	if c.compact == nil {
+	if c.compact == nil || asOf.Slow && c.compact.isDueToSaySlow() {
 		c.finish(append(encode.Accepted(c.opening("result"), id, acceptance, asOf), '}'))
 		return
 	}

@@ -5,6 +5,8 @@ import (
 
 	"kestrel/api"
 	"kestrel/api/compact"
+	"kestrel/chain"
+	"kestrel/internal/limit"
 	"kestrel/internal/transport/socket"
 )
 
@@ -15,6 +17,17 @@ type compactSends struct {
 	reader compact.SendReader
 	// writer is only used inside SendRecord, which runs one function at a time.
 	writer compact.AnswerWriter
+	// saidSlow is when an acceptance last said that the node is slow.
+	saidSlow limit.LastSeen
+}
+
+// isDueToSaySlow reports whether to answer in JSON, which alone has that word. Once in a while is enough, and all that a slow node can afford.
+func (c *compactSends) isDueToSaySlow() bool {
+	if c.saidSlow.Within(chain.PartialInterval) {
+		return false
+	}
+	c.saidSlow.Note()
+	return true
 }
 
 // compactID stands in for a request's id, in the rare answers that stay JSON.

@@ -18,7 +18,8 @@ func newHub(s *server) *stream.Hub {
 		return h.current(), h.CurrentFor
 	}
 	return stream.NewHub(stream.Config{
-		Replica: s.Replica, Feed: s.Replica.Feed, Health: health, Backlogs: &s.backlogs, Publishing: s.metrics.publish, Evictions: s.metrics.errors[api.CodeTooSlow],
+		Replica: s.Replica, Feed: s.Replica.Feed, Health: health, Slow: func() bool { return s.Node.Health().Slow },
+		Backlogs: &s.backlogs, Publishing: s.metrics.publish, Evictions: s.metrics.errors[api.CodeTooSlow],
 		Limits: stream.Limits{
 			Subscriptions: s.Limits.Subscriptions, Accounts: s.Limits.Accounts, ConnectionSubscriptions: s.Limits.ConnectionSubscriptions,
 		},

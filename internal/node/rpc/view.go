@@ -20,7 +20,7 @@ func (c *call) asOf(at chain.Position) api.AsOf {
 		now := c.server.Node.Health()
 		stale = !now.current() || c.server.revoked(at)
 	}
-	return api.AsOf{Position: at, Stale: stale}
+	return api.AsOf{Position: at, Stale: stale, Slow: c.health.Slow}
 }
 
 // asOfHead is asOf for the latest partial block that clients may see.

@@ -21,6 +21,8 @@ type Config struct {
 	Feed    *replica.Feed
 	// Health says whether the node is current, and how long it expects to stay so without news, if it can say.
 	Health func() (current bool, currentFor time.Duration)
+	// Slow, if not nil, says whether the live events are to call the node so.
+	Slow   func() bool
 	Limits Limits
 	// Backlogs is what the subscribers' sockets share.
 	Backlogs *socket.Budget

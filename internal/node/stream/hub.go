@@ -96,6 +96,7 @@ func (h *Hub) advance() bool {
 // publish serves those with receipts first: a shopper may be standing at their till.
 func (h *Hub) publish(n *notice) {
 	h.published++
+	n.event.Slow = h.config.Slow != nil && h.config.Slow()
 	for wave := range inWaves(h.directory.match(n.frames)) {
 		bodies := make([][]byte, len(wave))
 		parallel.For(len(wave), func(i int) {

@@ -65,6 +65,7 @@ func (n *notice) repeat(kind api.EventType, stale bool) *notice {
 func (n *notice) heartbeat() *notice {
 	if n.beat == nil {
 		n.beat = n.repeat(api.EventHeartbeat, n.event.Stale)
+		n.beat.event.Slow = n.event.Slow
 	}
 	return n.beat
 }

@@ -1,6 +1,7 @@
 // What a client learns about its nodes and its waits. It follows the Go package internal/retry, rule for rule.
 // All times are in milliseconds, and each "now" counts from any fixed moment.
 
+import type { AsOf } from "./api.js";
 import { LEAST_PAUSE_MS } from "./pause.js";
 
 /** Something that a payer waits for. The waits for an acceptance and for a receipt both count from the send. */
@@ -22,6 +23,8 @@ const QUIET_AFTER_REFUSAL_MS = 1000;
 /** A node that failed gets one payment after this long, and then at doubling intervals, until it serves one in time. */
 const FIRST_PROBE_MS = 1000;
 const LAST_PROBE_MS = 32_000;
+/** A node that calls itself slow is passed over for so long, unless all others are worse. */
+const SLOW_FOR_MS = 5000;
 /** The age at which a wait counts 1/e as much as a new one. */
 const MEMORY_MS = 5000;
 /** A client that pays rarely still remembers so many waits. A first guess counts as GUESS_WEIGHT. */
@@ -80,6 +83,8 @@ interface Suspicion {
   shutUntil: number;
 }
 
+const NO_FAILURE: Suspicion = { failedAt: 0, probeAt: 0, interval: 0, shutUntil: 0 };
+
 /** When the whole chain has been slow every node is suspected, and those that still accept payments must then come first. */
 function milder(a: Suspicion, b: Suspicion): boolean {
   return (a.shutUntil - b.shutUntil || a.failedAt - b.failedAt) < 0;
@@ -92,6 +97,8 @@ export class Advisor {
   readonly #recallAt = new Map<number, number>();
   /** Each is told of such a node. */
   readonly onUnanswered = new Set<(node: number) => void>();
+  /** The nodes that count as slow on their own word, and until when. That is milder than any failure. */
+  readonly #slowUntil = new Map<number, number>();
   /** Until these times, each node counts as having just accepted a payment, and as having just been sent a hedge. */
   readonly #aliveUntil: number[] = [];
   readonly #triedUntil: number[] = [];
@@ -132,6 +139,11 @@ export class Advisor {
     if (!known) for (const tell of this.onUnanswered) tell(node);
   }
 
+  /** Spares later operations a node that has called itself slow, if its answer does. */
+  noteSlowness(node: number, asOf: AsOf | undefined, now: number): void {
+    if (asOf?.slow) this.#slowUntil.set(node, now + SLOW_FOR_MS);
+  }
+
   /** Notes that a node has told its status, and is current. */
   answered(node: number): void {
     this.#recallAt.delete(node);
@@ -139,13 +151,18 @@ export class Advisor {
 
   /** The nodes to ask for their status now: those that left a question unanswered, and are nearer than the one in use. */
   recall(now: number): number[] {
+    for (const [node, until] of this.#slowUntil) if (now >= until) this.#slowUntil.delete(node);
     const due = [];
-    for (let node = 0; this.#recallAt.has(node) || this.#suspicions.has(node); node++) {
+    for (let node = 0; this.#isHeld(node); node++) {
       if (now < (this.#recallAt.get(node) ?? Infinity)) continue;
       this.#recallAt.set(node, now + FIRST_PROBE_MS);
       due.push(node);
     }
     return due;
+  }
+
+  #isHeld(node: number): boolean {
+    return this.#recallAt.has(node) || this.#suspicions.has(node) || this.#slowUntil.has(node);
   }
 
   /** Counts a purchase that a full chain has turned away, and returns whether the client has many such. */
@@ -185,7 +202,7 @@ export class Advisor {
     const answering = others.filter((node) => !this.#recallAt.has(node));
     let best: { node: number; suspicion: Suspicion } | undefined;
     for (const node of answering.length > 0 ? answering : others) {
-      const suspicion = this.#suspicions.get(node);
+      const suspicion = this.#suspicions.get(node) ?? (this.#slowUntil.has(node) ? NO_FAILURE : undefined);
       if (!suspicion) return node;
       if (!best || milder(suspicion, best.suspicion)) best = { node, suspicion };
     }
@@ -197,7 +214,7 @@ export class Advisor {
     const best = this.best();
     for (let node = 0; node < best; node++) {
       const suspicion = this.#suspicions.get(node)!;
-      if (this.#recallAt.has(node) || now < suspicion.probeAt) continue;
+      if (this.#recallAt.has(node) || this.#slowUntil.has(node) || now < suspicion.probeAt) continue;
       suspicion.interval = Math.min(2 * suspicion.interval, LAST_PROBE_MS);
       suspicion.probeAt = now + suspicion.interval;
       return node;
@@ -212,7 +229,7 @@ export class Advisor {
   hedgeTarget(except: number, now: number): number {
     let untried: number | undefined;
     for (let node = 0; node < this.count; node++) {
-      if (node === except || this.#suspicions.has(node) || this.#recallAt.has(node)) continue;
+      if (node === except || this.#isHeld(node)) continue;
       if (now < (this.#aliveUntil[node] ?? 0)) return node;
       if (now >= (this.#triedUntil[node] ?? 0)) untried ??= node;
     }

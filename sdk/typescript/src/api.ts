@@ -53,6 +53,8 @@ export interface Position {
 /** The partial block that an answer reflects, and whether the chain may have moved on without the node. */
 export interface AsOf extends Position {
   stale: boolean;
+  /** The node's own host delays what it shows. Its answers hold, but another node may have them sooner. */
+  slow?: boolean;
 }
 
 export interface Genesis {
@@ -495,6 +497,8 @@ export interface ChainEvent {
   cursor: string;
   /** Set while no current node is in reach. */
   stale?: boolean;
+  /** As in `AsOf`. */
+  slow?: boolean;
   skipped?: number;
   /** Those shown, or in a revocation those taken back. */
   receipts?: Receipt[];

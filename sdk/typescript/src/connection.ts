@@ -35,7 +35,7 @@ interface Message {
   id?: number | null;
   result?: unknown;
   error?: ErrorObject;
-  params?: { event?: NodeEvent };
+  params?: { subscription?: number; event?: NodeEvent };
 }
 
 interface Waiter {
@@ -54,6 +54,10 @@ export class Connection {
   failure: Error | undefined;
   /** Is called if the connection is dropped for its silence. */
   onSilence: (() => void) | undefined;
+  /** Takes each event as it arrives, in place of `nextEvent`. */
+  onEvent: ((event: NodeEvent) => void) | undefined;
+  /** An earlier subscription, whose last events may still be on their way. */
+  unsubscribed: number | undefined;
   readonly backlog = new Backlog();
   /**
    * When bytes last came of a message that was slow to arrive. Such a message holds up all that follow it, so the node
@@ -216,6 +220,8 @@ export class Connection {
 
   #route({ id, result, error, params }: Message, characters: number): void {
     if (params?.event) {
+      if (this.unsubscribed !== undefined && params.subscription === this.unsubscribed) return;
+      if (this.onEvent) return this.onEvent(params.event);
       const full = this.#events.length >= MOST_UNREAD_EVENTS || this.#unreadCharacters >= MOST_UNREAD_CHARACTERS;
       if (full) return this.close(new Overflow(`${this.url}: too many events are unread`));
       this.#events.push({ event: params.event, characters });

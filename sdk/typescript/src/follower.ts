@@ -7,6 +7,8 @@ import { verifyAnchor } from "./network.js";
 import { isLeftBehind } from "./nodes.js";
 import { Pace } from "./pace.js";
 import { Poll } from "./poll.js";
+import { StandbyLink } from "./standby-link.js";
+import { standbyParams } from "./standby.js";
 import type { Tour } from "./tour.js";
 import { Trail } from "./trail.js";
 import { abortable, settlesWithin } from "./wait.js";
@@ -45,6 +47,9 @@ export class Follower {
   #refusals = 0;
   /** When to verify another lock. */
   #lockDue = 0;
+  #standby: StandbyLink | undefined;
+  /** While the loop waits for an event, this compares the node with the standby. */
+  #compare: (() => void) | undefined;
 
   constructor(
     private readonly tour: Tour,
@@ -55,11 +60,19 @@ export class Follower {
   ) {
     const from_seq = params.cursor?.startsWith(FROM) && Number(params.cursor.slice(FROM.length));
     if (from_seq) this.params = { ...params, cursor: undefined, from_seq };
-    this.#lookout = new Lookout(tour.nodes.count);
+    this.#lookout = new Lookout(tour.nodes.count, params.quiet);
     this.#poll = new Poll(tour.nodes.count);
   }
 
   async *events(): AsyncGenerator<ChainEvent, never> {
+    try {
+      return yield* this.#visits();
+    } finally {
+      this.#standby?.close();
+    }
+  }
+
+  async *#visits(): AsyncGenerator<ChainEvent, never> {
     for (;;) {
       try {
         yield* this.#visit();
@@ -91,7 +104,9 @@ export class Follower {
   async *#visit(): AsyncGenerator<ChainEvent, never> {
     const { nodes, node, signal } = this.tour;
     const shared = this.asks ? (await abortable(nodes.link(node), signal)).connection : undefined;
-    const dialing = nodes.dial(node);
+    const open = this.#standby?.handOver();
+    this.#standby = undefined;
+    const dialing = open ? Promise.resolve(open) : nodes.dial(node);
     try {
       const opening = abortable(dialing, signal).then((link) =>
         this.tour.followUp<{ cursor: string; as_of?: AsOf }>(link, "kestrel_subscribe", this.params),
@@ -141,7 +156,9 @@ export class Follower {
             .catch(() => {}); // It asks again in a second.
         }
         this.#stale ||= old;
+        this.#lookout.standby.shown(event, now);
         yield old ? { ...event, stale: true } : event;
+        this.#lookout.standby.busy(now, performance.now());
         this.#lookout.heard(event, performance.now());
         if (this.#lookout.lags()) yield* this.#warn();
         const better = this.#lookout.leaves(performance.now());
@@ -171,6 +188,7 @@ export class Follower {
   async #nextEvent(connection: Connection): Promise<NodeEvent> {
     const lookout = this.#lookout;
     const next = abortable(connection.nextEvent(lookout.stretch(this.#patienceMs)), this.tour.signal);
+    this.#race(connection, next);
     if (this.params.quiet) return this.#watch(next);
     let timer: ReturnType<typeof setTimeout> | undefined;
     const plan = () => (timer = setTimeout(look, Math.max(lookout.nextLook - performance.now(), 0)));
@@ -187,6 +205,33 @@ export class Follower {
       this.#waitingOn = undefined;
       clearTimeout(timer);
     }
+  }
+
+  /** Until the event comes, it closes the visit's connection if the standby outruns that, and replaces the standby when that is due. */
+  #race(visit: Connection, next: Promise<unknown>): void {
+    const lookout = this.#lookout;
+    let timer: ReturnType<typeof setTimeout> | undefined;
+    const plan = () => {
+      clearTimeout(timer);
+      const { due } = lookout.standby;
+      if (due < Infinity) timer = setTimeout(compare, Math.max(due - performance.now(), 0));
+    };
+    const compare = () => {
+      lookout.arriving(visit.arrivingAt);
+      const better = lookout.outrun(performance.now());
+      if (better !== undefined) return visit.close(new Moved(better));
+      const node = lookout.standby.renew(performance.now());
+      if (node !== undefined) {
+        this.#standby?.close();
+        const [params, heard] = [standbyParams(this.params), () => this.#compare?.()];
+        this.#standby = new StandbyLink(this.tour, node, params, this.asks, lookout.standby, heard);
+      }
+      plan();
+    };
+    const stop = () => (clearTimeout(timer), (this.#compare = undefined));
+    this.#compare = compare;
+    next.then(stop, stop);
+    plan();
   }
 
   /** Has the node's watch guard a quiet subscription's wait. */

@@ -1,27 +1,18 @@
 import type { AsOf, ChainEvent } from "./api.js";
 import { Halt, SHORT_HALT_MS } from "./halt.js";
+import { FIRST_REST_MS, LONGEST_REST_MS, PARTIAL_MS, Standby, WORRYING_LAG } from "./standby.js";
 import { Candidates, LEAD } from "./watchdog.js";
 
 /** The silence after which a node that is well would have that lead. */
 const FIRST_LOOK_MS = 220;
 /** How often a subscriber that has moved asks whether its nearest node is well again, once the move is old. */
 const HOME_INTERVAL_MS = 2000;
-/**
- * After leaving a node whose events were slow to arrive, a subscriber rests from such moves: this long at first, and
- * then twice as long each time. The thin part of the way may be its own, which no move cures.
- */
-const FIRST_REST_MS = 2000;
-const LONGEST_REST_MS = 32_000;
-/** How many partial blocks slow events may put it behind before its loop is told. */
-export const WORRYING_LAG = 20;
 /** How much time a run of late events may lose before other nodes are asked. */
 export const SLIP_LIMIT_MS = 1000;
 /** Whether that or a silence was the reason, their answers count for so long, also if more events come first. */
 const SLOW_SPELL_MS = 3000;
 /** It lets the wait for one event grow to minutes. */
 const MOST_DOUBLINGS = 8;
-/** The time between two partial blocks. */
-export const PARTIAL_MS = 100;
 /** How many partial blocks a subscriber may fall behind at another node before it prefers a nearest one that is stale. */
 const LAG_LIMIT = 5;
 /** It then stays there for this long at most, and only while that shows a partial block every STAY_PATIENCE_MS. */
@@ -70,7 +61,11 @@ export class Lookout {
 
   readonly #others: Candidates;
 
-  constructor(count: number) {
+  /** Tells when the node is late, though not silent. */
+  readonly standby: Standby;
+
+  constructor(count: number, quiet = false) {
+    this.standby = new Standby(count, quiet);
     this.#others = new Candidates(count);
   }
 
@@ -79,6 +74,7 @@ export class Lookout {
     [this.#node, this.#head, this.#heardAt, this.#pacedUntil] = [node, head, now, now];
     this.#lookAt = now + this.stretch(FIRST_LOOK_MS);
     this.#openedAt = now;
+    this.standby.opened(node, head, now);
     this.#homeAt = node === 0 ? Infinity : this.#nextLookHome(now);
     [this.#fruitful, this.#better, this.#lags] = [false, undefined, false];
     [this.#slipMs, this.#slowUntil, this.#halt] = [0, 0, new Halt()];
@@ -165,7 +161,7 @@ export class Lookout {
   }
 
   /** Whether to move to a node that has answered as of a position. If so, the subscriber must move. */
-  prefers(node: number, { seq, stale }: AsOf, now: number): boolean {
+  prefers(node: number, { seq, stale, slow }: AsOf, now: number): boolean {
     if (this.#mayBeInShortHalt(now) && !stale && seq < this.#head + LEAD) this.#halt.noteLevel(node === this.#node);
     if (node === this.#node) return false;
     this.#others.unanswered = 0;
@@ -175,12 +171,15 @@ export class Lookout {
       this.#stayUntil = now + LONGEST_STAY_MS;
       return true;
     }
-    const [silenceMs, rested] = [this.stretch(FIRST_LOOK_MS), now >= this.#restUntil];
+    const [silenceMs, rested] = [
+      this.stretch(FIRST_LOOK_MS),
+      now >= Math.max(this.#restUntil, this.standby.shunnedUntil),
+    ];
     if (node === 0 && !this.#leftSlowEvents && this.#losesGround(seq, now)) return true;
     if (now - this.#heardAt < silenceMs) {
       const outpaced = now < this.#slowUntil && seq >= this.#furthest + LAG_LIMIT;
       if (outpaced) this.#outpacedBy(node, seq, now);
-      return !outpaced && node === 0 && this.#fruitful && rested && seq >= this.#head;
+      return !outpaced && node === 0 && this.#fruitful && rested && seq >= this.#head && !slow;
     }
     if (seq < this.#head + LEAD) return false;
     if (this.#arrivingAt > this.#heardAt && now - this.#arrivingAt < silenceMs) {
@@ -189,6 +188,17 @@ export class Lookout {
     }
     this.gaveUp();
     return true;
+  }
+
+  /**
+   * Returns the standby's node if the present one has been late against it for long enough. The subscriber must then move.
+   * The node is not to blame for an event whose bytes are arriving, or that has been too slow at another node too.
+   */
+  outrun(now: number): number | undefined {
+    const arriving = this.#arrivingAt > this.#heardAt && now - this.#arrivingAt < FIRST_LOOK_MS;
+    const node = this.standby.outrun(this.stays(now) || this.#doublings > 0 || arriving, now);
+    if (node !== undefined) this.gaveUp();
+    return node;
   }
 
   /** Plans a move, after the next event, to a node that slow events have let get ahead to this seq. */

@@ -204,6 +204,7 @@ export class Nodes {
     link.lane = lane;
     this.watches[link.node]!.heard(as_of.seq);
     if (!as_of.stale) this.advisor.answered(link.node);
+    this.advisor.noteSlowness(link.node, as_of, performance.now());
   }
 
   /** Asks in the background whether the nearer nodes that did not answer are back. */

@@ -1,5 +1,6 @@
 import type { AsOf } from "./api.js";
-import { PARTIAL_MS, SLIP_LIMIT_MS, WORRYING_LAG } from "./lookout.js";
+import { SLIP_LIMIT_MS } from "./lookout.js";
+import { PARTIAL_MS, WORRYING_LAG } from "./standby.js";
 
 /**
  * Says how old the events of one visit to a node may be when the loop gets them. The node calls them

@@ -28,6 +28,12 @@ export interface RequestQuestion {
   openAt?: number;
 }
 
+/** What one node said about a request. */
+interface Answer {
+  link: Link;
+  answer: Payment;
+}
+
 /** Nobody has paid the request yet. */
 export class StillOpen extends Error {}
 
@@ -85,14 +91,34 @@ export class Till {
     const timeout_ms = openAt === undefined ? HOLD_MS : BRIEF_HOLD_MS;
     const wait = openAt === undefined || this.#rising ? belowSeals(level) : undefined;
     const question = { request, wait, timeout_ms, proof: true, ...declines };
-    const link = await this.tour.link();
-    const answer = await this.tour.call<Payment>(link, "kestrel_request", question, timeout_ms);
+    const ask = async (linking: Promise<Link>) => {
+      const link = await linking;
+      return { link, answer: await this.tour.call<Payment>(link, "kestrel_request", question, timeout_ms) };
+    };
+    const { nodes, node } = this.tour;
+    const own = ask(this.tour.link());
+    // During a sale it asks the next best node too. So a node that is slow, or has just failed, delays no sale.
+    const racing = openAt === undefined && nodes.count > 1;
+    const first = await (racing ? this.#ifNews(own, ask(nodes.link(nodes.advisor.best(node)))) : own);
+    if (!("answer" in first)) return first;
+    const { link, answer } = first;
     // A payer is left to its attempt, whose decline is proven anyway.
     if (answer.state === "cancelled") throw openAt === undefined ? await this.cancelled(answer.id) : new StillOpen();
     const receipt = await this.#judge(link, answer);
     this.tour.absence.clear();
     this.tour.served();
     return receipt;
+  }
+
+  /** Returns the receipt that a second node proves, if that moves the sale on. Otherwise it ends as the first node's answer does. */
+  async #ifNews(own: Promise<Answer>, other: Promise<Answer>): Promise<ProvenReceipt | Answer> {
+    const first = await Promise.race([own.then(() => undefined), other.catch(() => undefined)]);
+    if (!first?.answer.receipt || first.answer.as_of.stale || first.answer.state === "expired") return own;
+    const receipt = await this.#judge(first.link, first.answer).catch(() => undefined);
+    const declined = receipt?.outcome === "declined";
+    const isNews =
+      receipt && (declined ? this.question.onDeclined && !this.#told.has(receipt.id) : this.#isEnough(receipt));
+    return isNews ? receipt : own;
   }
 
   async #judge(link: Link, answer: Payment): Promise<ProvenReceipt | undefined> {

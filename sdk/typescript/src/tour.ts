@@ -103,6 +103,7 @@ export class Tour {
       [status.ended, status.successor, status.as_of.stale] = [true, link.network.successor?.chainId, true];
     }
     const asOf = (answer as { as_of?: AsOf } | undefined)?.as_of;
+    this.nodes.advisor.noteSlowness(link.node, asOf, performance.now());
     const last = method === "kestrel_block" ? (answer as Block).partials?.at(-1)?.header : undefined;
     if (asOf && (asOf.stale ? last || method === "kestrel_governance" : isLeftBehind(link, asOf.seq))) {
       // The node may have learned of a restart or an end since it last said.

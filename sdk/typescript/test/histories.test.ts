@@ -30,6 +30,7 @@ interface Archive {
   down?: boolean;
   frozen?: boolean;
   proxied?: boolean;
+  slow?: boolean;
   hasRestart?: boolean;
   unbegun?: boolean;
   oldest: number;
@@ -45,6 +46,9 @@ class Archives {
   /** These are by node. */
   readonly bursts = new Map<number, number>();
   readonly far = new Map<number, number>();
+  readonly late = new Map<number, number>();
+  #subscriptions = 0;
+  readonly #unsubscribed = new Set<number>();
   unpaid = false;
   tap = () => {};
   readonly #tapped = new Promise<void>((resolve) => (this.tap = resolve));
@@ -63,10 +67,13 @@ class Archives {
             const { id, method, params } = JSON.parse(`${text}`);
             const answer = this.#answer(node, method, params);
             const reply = () => this.nodes[node]!.frozen || socket.send(JSON.stringify({ id, ...answer }));
-            if (method === "kestrel_request") void this.#tapped.then(reply);
+            if (method === "kestrel_request")
+              void this.#tapped.then(() => this.clock.after(this.late.get(node) ?? 0, reply));
             else if (method === "kestrel_status" && this.far.has(node)) clock.after(this.far.get(node)!, reply);
             else reply();
-            if (method === "kestrel_subscribe") this.#stream(node, socket, Number(answer.result.cursor), params.quiet);
+            if (method === "kestrel_subscribe")
+              this.#stream(node, socket, Number(answer.result.cursor), { ...params, ...answer.result });
+            if (method === "kestrel_unsubscribe") this.#unsubscribed.add(params.subscription);
           }),
         () => Boolean(this.nodes[node]!.proxied),
       ),
@@ -74,8 +81,8 @@ class Archives {
   }
 
   #asOf(node: number) {
-    const { last } = this.nodes[node]!;
-    return { ...as_of, seq: last ?? START_SEQ + Math.floor(this.clock.now / 100), stale: last !== undefined };
+    const [{ last, slow }, age] = [this.nodes[node]!, this.clock.now - (this.late.get(node) ?? 0)];
+    return { ...as_of, seq: last ?? START_SEQ + Math.floor(age / 100), stale: last !== undefined, slow };
   }
 
   #answer(node: number, method: string, params: any): { result?: any; error?: object } {
@@ -97,7 +104,8 @@ class Archives {
     }
     // The vectors' restart accepts no loss, so this certified block would disprove it.
     if (method === "kestrel_block") return { result: this.hadRestart ? {} : pastExpiry };
-    if (method === "kestrel_subscribe") return { result: { cursor: params.cursor ?? `${as_of.seq}`, as_of } };
+    if (method === "kestrel_subscribe")
+      return { result: { subscription: ++this.#subscriptions, cursor: params.cursor ?? `${as_of.seq}`, as_of } };
     if (this.nodes[node]!.oldest > PURCHASE_SEQ) {
       return { error: { code: 1, message: "as recorded", data: { reason: "pruned", retry: "elsewhere" } } };
     }
@@ -105,18 +113,27 @@ class Archives {
   }
 
   /** Sends the partial blocks after a seq, or a heartbeat while there is none. */
-  #stream(node: number, socket: WebSocket, after: number, quiet: boolean, told = after): void {
-    const [{ down, oldest }, { seq: head, stale }] = [this.nodes[node]!, this.#asOf(node)];
+  #stream(node: number, socket: WebSocket, after: number, params: any, told = after): void {
+    const { subscription, quiet, no_receipts } = params;
+    if (this.#unsubscribed.has(subscription)) return;
+    const [{ down, oldest }, { seq: head, stale, slow }] = [this.nodes[node]!, this.#asOf(node)];
     if (down || socket.readyState !== socket.OPEN) return socket.close();
     const type = after + 1 < oldest ? "reset" : after < head ? "partial" : "heartbeat";
     const seq = { reset: oldest - 1, partial: after + 1, heartbeat: after }[type];
-    const padding = "x".repeat((type === "partial" && (this.large.get(seq) ?? this.large.get(0))) || 0);
+    const padding = "x".repeat((type === "partial" && !no_receipts && (this.large.get(seq) ?? this.large.get(0))) || 0);
     const pause = (type === "partial" && seq % 3 === 0 && this.bursts.get(node)) || 0;
-    this.clock.after(type === "heartbeat" ? 100 : pause + (this.hidden.get(seq) ?? 0.25), () => {
+    this.clock.after(type === "heartbeat" ? 100 : pause + ((!no_receipts && this.hidden.get(seq)) || 0.25), () => {
       const tells = !this.nodes[node]!.frozen && (!quiet || (type === "partial" && seq % QUIET_STEP === 0));
-      const event = { type, position: { seq }, cursor: `${seq}`, stale, skipped: quiet ? seq - told - 1 : undefined };
-      if (tells) socket.send(JSON.stringify({ params: { event }, padding }));
-      this.#stream(node, socket, seq, quiet, tells ? seq : told);
+      const event = {
+        type,
+        position: { seq },
+        cursor: `${seq}`,
+        stale,
+        slow,
+        skipped: quiet ? seq - told - 1 : undefined,
+      };
+      if (tells) socket.send(JSON.stringify({ params: { subscription, event }, padding }));
+      this.#stream(node, socket, seq, params, tells ? seq : told);
     });
   }
 }
@@ -171,6 +188,7 @@ async function play(steps: string[][], nodes: number, clock: Virtual): Promise<v
       const state = {
         stale: { oldest: 1, last: seq },
         frozen: { frozen: true, oldest: 1 },
+        slow: { slow: true, oldest: 1 },
         later: { proxied: true, oldest: 1 },
         restarted: { hasRestart: true, oldest: 1 },
         holding: { hasRestart: true, unbegun: true, oldest: 1, last: 1 },
@@ -181,7 +199,7 @@ async function play(steps: string[][], nodes: number, clock: Virtual): Promise<v
       else if (verb === "thin") for (const node of words.length ? numbers : [0, 1]) clock.bytesPerMs[node] = 100;
       else if (verb === "tap") archives.tap();
       else if (verb === "unpaid") archives.unpaid = true;
-      else if (verb === "large" || verb === "hidden" || verb === "bursts" || verb === "far")
+      else if (verb === "large" || verb === "hidden" || verb === "bursts" || verb === "far" || verb === "late")
         archives[verb].set(first, second);
       else if (verb !== "waits") result = call(client, archives.urls, verb!, numbers);
     }

@@ -35,7 +35,8 @@ test("a till hears of a decline once, and goes on waiting", async (t) => {
     heard.map(({ outcome }) => outcome),
     ["declined"],
   );
-  assert.deepEqual(after, [undefined, declined.id, declined.id]);
+  // The last is the second question, once the till has turned to the other node.
+  assert.deepEqual(after, [undefined, declined.id, declined.id, declined.id]);
 });
 
 test("a till takes neither a stale node's no, nor a short history, for an answer", async (t) => {
