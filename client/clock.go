@@ -136,6 +136,18 @@ func (t *timekeeper) awaitProof(ctx context.Context) error {
 // usualLead is how long ago the latest final block's slot began, at most, in a healthy chain.
 const usualLead = time.Second
 
+// mostLead is how far the clock may be ahead of a final block before provenNow asks for a newer one.
+const mostLead = 3 * time.Second
+
+// provenNow is now for one who must not sign by too late a time. No node can put it more than usualLead ahead of the chain.
+func (t *timekeeper) provenNow(ctx context.Context) (time.Time, error) {
+	_, err := t.now(ctx)
+	if err == nil && t.nodes.clock.lead() > mostLead {
+		err = t.awaitProof(ctx)
+	}
+	return t.nodes.clock.nowWithin(usualLead), err
+}
+
 // proveClock has a node show a final block that is near the clock's time, unless one has been very near.
 func (p *pool) proveClock(ctx context.Context) error {
 	if p.clock.lead() <= usualLead {
@@ -213,6 +225,18 @@ func (c *chainClock) now() (now time.Time, known bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.told.Add(c.read().monotonic - c.asked.monotonic), !c.told.IsZero()
+}
+
+// nowWithin is now, but at most so far ahead of what a final block has proven.
+func (c *chainClock) nowWithin(lead time.Duration) time.Time {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	at := c.read().monotonic
+	now, most := c.told.Add(at-c.asked.monotonic), c.proven.Add(at-c.provenAt+lead)
+	if now.After(most) {
+		return most
+	}
+	return now
 }
 
 // lead returns how far the clock is ahead of what a final block has proven.

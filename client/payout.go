@@ -156,6 +156,7 @@ func (r *payoutRun) sendAll(ctx context.Context, due func(row int) bool, attempt
 	open := newRowWindow(mayPrompt(r.key))
 	for i := range r.Rows {
 		if due(i) && open.enter(sending) && wait.For(sending, pace.Reserve().Delay()) {
+			_, _ = r.time.provenNow(sending) // Otherwise rows would gather behind a proof, and leave at once. The attempt reports a failure.
 			rows.Go(func() error { return sendRow(sending, open, func() error { return attempt(ctx, i) }) })
 		}
 	}
@@ -178,7 +179,7 @@ func sendRow(sending context.Context, open *rowWindow, attempt func() error) err
 
 // pursueRow returns a new attempt at a row. It does not hedge, which would multiply the calls.
 func (r *payoutRun) pursueRow(ctx context.Context, i int, plan chain.PayoutPlan) (*pursuit, error) {
-	now, err := r.Time(ctx)
+	now, err := r.time.provenNow(ctx) // The next run waits for rowLifetime.
 	if err != nil {
 		return nil, err
 	}

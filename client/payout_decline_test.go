@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/internal/lab/chaintest"
@@ -50,4 +51,24 @@ func TestARowIsCalledDeclinedOnlyOnceAnInterruptedRunCannotPayIt(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestANodeCannotStretchARowPastTheNextRunsWait(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := startForgetful(t, 1000, rpc.Limits{})
+		payout := client.Payout{ID: dated("May"), Rows: []client.PayoutRow{{Payee: chain.Address{9}, Amount: 1}}}
+		f.setReserve(0, 1000)
+		f.connectTo(f.altering(api.MethodStatus, func(result any) any {
+			result.(map[string]any)["slot"] = chain.SlotAt(time.Now().Add(8 * time.Second))
+			return result
+		}))
+		held := f.holdBack(func(ctx context.Context, _ *client.Client) error {
+			return errorOf(f.PayOut(ctx, f.AccountKeys[0], payout))
+		})
+		results, _ := f.anotherClient().PayOut(f.ctx, f.AccountKeys[0], payout)
+		equal(t, results[0].State, client.RowDeclined)
+		f.setReserve(1, 0)
+		f.letGo(held)
+		equal(t, f.has(f.Address(0)), chaintest.Funds)
+	})
 }

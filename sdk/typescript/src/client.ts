@@ -539,7 +539,8 @@ export class Client {
     const agreedThat = (record: Hex, holds: (found: Found) => boolean) =>
       this.#agreedThat(record, holds, options.signal);
     const payer = { pay, payProven, proves, prove, expectFinal, rows, agreedRows, agreedThat, confirmed, hasPassed };
-    const run = new PayoutRun(this, payer, key, payout, options);
+    const provenTime = (signal: AbortSignal | undefined) => this.#timekeeper.provenTime(signal);
+    const run = new PayoutRun(this, { ...payer, provenTime }, key, payout, options);
     await this.#nodes.checkProtocol();
     return this.#nodes.logins.during(key, accountOf(key), () => run.run());
   }

@@ -135,6 +135,8 @@ interface Payer {
   confirmed(key: Hex): Promise<Found>;
   /** Whether the chain's time has reached this one, on the word of two nodes. */
   hasPassed(time: number): Promise<boolean>;
+  /** The chain's time, which no node can put forward. */
+  provenTime(signal: AbortSignal | undefined): Promise<number>;
   /** Makes final reads wait for all that has been locked. */
   expectFinal(): void;
 }
@@ -436,6 +438,7 @@ export class PayoutRun {
     const widen = () => (size++, workers.add(work().catch((failure) => failures.push(failure))));
     const work = async (): Promise<void> => {
       for (let next; (next = queue.pop());) {
+        await this.payer.provenTime(this.options.signal); // Otherwise rows would gather behind a proof, and leave at once.
         const own = (due = Math.max(due + 1000 / this.#rate, performance.now()));
         await (turn = turn.then(() => waitUntil(own)));
         this.options.signal?.throwIfAborted();
@@ -459,7 +462,7 @@ export class PayoutRun {
   }
 
   async #attempt(row: Row, plan: Uint8Array): Promise<Purchase> {
-    const now = await this.client.time({ signal: this.options.signal });
+    const now = await this.payer.provenTime(this.options.signal); // The next run outwaits this attempt.
     const day = this.#day > 0 && this.#isDated() ? u32(this.#day).subarray(2) : new Uint8Array();
     return this.#purchase(row, join(plan, day), Math.ceil((now + PURCHASE_LIFETIME_MS) / 1000), randomSalt());
   }

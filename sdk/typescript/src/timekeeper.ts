@@ -16,6 +16,8 @@ const LOOK_MS = 250;
 const RETRY_MS = 1000;
 /** How long ago the latest final block's slot began, at most, in a healthy chain. */
 const USUAL_LEAD_MS = 1000;
+/** How far the clock may be ahead of a final block before `provenTime` asks for a newer one. */
+const MOST_LEAD_MS = 3000;
 
 /** Keeps the nodes' ChainClock set. `Client.prepare` cannot wait for a node, so this also asks in the background. */
 export class Timekeeper {
@@ -87,6 +89,13 @@ export class Timekeeper {
       if (this.nodes.clock.leadMs() <= TIME_TOLERANCE_MS) return;
       await sleep(SLOT_MS, signal);
     }
+  }
+
+  /** `time` for one who must not sign by too late a time. No node can put it more than USUAL_LEAD_MS ahead of the chain. */
+  async provenTime(signal: AbortSignal | undefined): Promise<number> {
+    await this.time(signal);
+    if (this.nodes.clock.leadMs() > MOST_LEAD_MS) await this.awaitProof(signal);
+    return this.#known() - Math.max(this.nodes.clock.leadMs() - USUAL_LEAD_MS, 0);
   }
 
   /** Lets the question of `awaitProof` go out beside another. It never rejects. */

@@ -25,6 +25,7 @@ async function payOut(script: object, options: sdk.PayoutOptions = {}, rows = 1,
   const calls: any = {
     network: { ...network, committee: { protocol: 3 } },
     time: async () => 1e12,
+    provenTime: () => calls.time(),
     balance: async () => ({ balance: "1000000" }),
     governance: async () => ({ reserve: "0" }),
     keys: { list: async () => ({ keys: [{ key: key.address, rights: ["payout"] }] }) },
@@ -275,4 +276,11 @@ test("a row is called declined only once an interrupted run cannot pay it", asyn
   assert.equal(await run("storage_reserve"), "declined");
   assert.equal(await run("already_paid"), "already_paid");
   assert.equal(await run(new sdk.ClosedError()), "undecided");
+});
+
+test("a row expires by the proven time, and not by a node's word", async () => {
+  const expiries: number[] = [];
+  const pay = async ({ expiry }: sdk.Purchase) => void expiries.push(expiry);
+  await payOut({ pay, time: async () => 1e12 + 9000, provenTime: async () => 1e12 }).catch(() => {});
+  assert.equal(expiries[0], 1e9 + 10);
 });
