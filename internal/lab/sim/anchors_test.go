@@ -56,5 +56,5 @@ var anchorPlants = []plant{
 
 func TestPlantedBugsInAnchorsAreFound(t *testing.T) {
 	t.Parallel()
-	findPlants(t, stormyAnchors, 600, anchorPlants)
+	findPlants(t, stormyAnchors, 4000, anchorPlants) // An anchor that stays fresh shows in about one seed of a thousand.
 }
