@@ -27,5 +27,8 @@ The validator then spent 2.2 cores in the kernel. Memory that a virtual machine 
 
 So the gain lies in taking the faults beforehand, and it lasts for about 15 s. A load that rises over minutes needs no reserve.
 
-**The choice.** It stays a setting. A default would have to take gigabytes at every start, for a rush that most networks never see.
+**The first choice** left it a setting, since a default takes gigabytes at every start, for a rush that most networks never see.
+**It is now the default,** because a network learns that it needed the setting only in its worst minute, and the memory of a node's own host is idle otherwise.
+The size follows the sizing rule, at 50,000 payments a second for each core. It stops at eight cores, where that makes 400,000. A third of the available memory leaves room for the ledger and the page cache.
+Five nodes that start together on a laptop would each see the same free third, so nodes on the loopback take nothing. The gain is the one measured above, and was not measured again.
 A reserve that fills slowly, well ahead of the load, was not built: it would help only a slow rise.

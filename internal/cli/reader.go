@@ -27,7 +27,7 @@ type readerCommand struct {
 func (*readerCommand) Help() string { return settingsHelp }
 
 func (c *readerCommand) Run(ctx context.Context) error {
-	if err := c.manageHeap(ctx, 30); err != nil { // Most of the heap holds no pointers, so collecting often is cheap, and saves much memory.
+	if err := c.manageHeap(ctx, readerReserve, !onLoopback(c.Listen), 30); err != nil { // Most of the heap holds no pointers, so collecting often is cheap, and saves much memory.
 		return err
 	}
 	trust, err := c.trust()

@@ -59,7 +59,8 @@ func (c *validatorCommand) Validate() error {
 }
 
 func (c *validatorCommand) Run(ctx context.Context) error {
-	if err := c.manageHeap(ctx, 100); err != nil {
+	exposed := !onLoopback(c.Listen) || !onLoopback(c.PeerListen)
+	if err := c.manageHeap(ctx, validatorReserve, exposed, 100); err != nil {
 		return err
 	}
 	key, err := keyfile.Load(c.Key)
@@ -82,7 +83,7 @@ func (c *validatorCommand) Run(ctx context.Context) error {
 		return validator.Run(ctx, validator.Config{
 			Settings: s, Key: key, Join: c.Join, NextKey: nextKey(keyfile.Next(c.Key), s.Log), PeerListen: c.PeerListen, Peers: c.Peers, RuntimeDir: cmp.Or(c.RuntimeDir, validator.DefaultRuntimeDir()),
 			RecordPrefix: filepath.Join(recordDir, filepath.Base(c.Key)), ClockDrift: chaintime.PPM(c.ClockDrift), MaxClockJump: c.MaxClockJump,
-			Anchor: c.Anchor, KeyFile: c.Key, AllowNoAnchor: c.AllowNoAnchor, Exposed: !onLoopback(c.Listen) || !onLoopback(c.PeerListen),
+			Anchor: c.Anchor, KeyFile: c.Key, AllowNoAnchor: c.AllowNoAnchor, Exposed: exposed,
 			Archives: c.Archives, PruneCopies: int(c.PruneCopies), ArchiveCredentials: credentials, MayBegin: func() error { return s.Genesis.CheckBeginning(c.Genesis) },
 		})
 	})

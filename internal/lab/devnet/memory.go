@@ -9,10 +9,10 @@ import (
 	"kestrel/internal/node/heap"
 )
 
-// reserveFrom is the rate from which docs/install.md has operators reserve memory.
+// reserveFrom is the rate from which the nodes reserve memory. They share a machine, so a node's own default would take too much.
 const reserveFrom = 50_000
 
-// reserveFor is that page's rule for a node's reserve-memory, in bytes.
+// reserveFor is docs/install.md's rule for a node's reserve-memory, in bytes.
 func (c *Config) reserveFor(role api.Role) uint64 {
 	perPayment := 16_000.0
 	if role == api.RoleReader {
@@ -29,7 +29,7 @@ func (c *Config) memorySettings(role api.Role) []string {
 	}
 	available, _ := heap.Available()
 	if c.PeakRate < reserveFrom || uint64(validators)*c.reserveFor(api.RoleValidator)+uint64(readers)*c.reserveFor(api.RoleReader) > available/2 {
-		return nil
+		return []string{"KESTREL_RESERVE_MEMORY=0"}
 	}
 	return []string{fmt.Sprint("KESTREL_RESERVE_MEMORY=", c.reserveFor(role)/heap.MiB)}
 }
