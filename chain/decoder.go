@@ -64,6 +64,9 @@ func (d *Decoder) Failed() bool { return d.err != nil }
 // More reports whether there are bytes left, and no failure.
 func (d *Decoder) More() bool { return len(d.rest) > 0 }
 
+// Left returns how many bytes are unread.
+func (d *Decoder) Left() int { return len(d.rest) }
+
 // Take returns the next n bytes without copying them, or nil.
 func (d *Decoder) Take(n int) []byte {
 	if n < 0 || n > len(d.rest) {

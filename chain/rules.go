@@ -95,6 +95,8 @@ type Rules struct {
 	Slices bool
 	// KnowsAnchors says that a build with this version can read in a peer's status that it has an anchor. It is no rule of the chain.
 	KnowsAnchors bool
+	// KnowsStalls says the same of the share of its time that the peer loses.
+	KnowsStalls bool
 }
 
 // rules holds every version's rules. Each is the one before it, with what it changes.
@@ -166,6 +168,7 @@ func version5(r *Rules) {
 	r.NoRestarts = true
 	r.Slices = true
 	r.KnowsAnchors = true
+	r.KnowsStalls = true
 }
 
 // Rules returns the rules of a version. A later version than this code implements gets

@@ -2,8 +2,10 @@ package sim
 
 import (
 	"slices"
+	"time"
 
 	"kestrel/internal/lab/scenario"
+	"kestrel/internal/protocol/health"
 )
 
 // stall stops the node again and again, for as long as the fault is in force.
@@ -16,11 +18,22 @@ func (s *server) stall(in *injection) {
 			return
 		}
 		if s.pausedUntil = max(s.pausedUntil, w.now+stopped); s.validator != nil && s.validator.process != nil {
-			p := s.validator.process
-			p.pausedUntil = max(p.pausedUntil, w.now+stopped)
+			s.validator.process.pause(stopped)
 		}
 		w.after(stopped, func() { s.stall(in) })
 	})
+}
+
+// As in the real driver, a process misses a stop of under shortestNoticed, and misjudges the beginning of a longer one.
+const shortestNoticed, misjudged = 4 * ms, ms
+
+// pause stops the process, which finds that out as it wakes.
+func (p *process) pause(lasts time.Duration) {
+	from := max(p.pausedUntil, p.w.now)
+	if p.pausedUntil = max(p.pausedUntil, p.w.now+lasts); p.pausedUntil-from >= shortestNoticed {
+		toSteady := p.steady() - p.w.now
+		p.stalls = append(p.stalls, health.Stall{From: from + misjudged + toSteady, To: p.pausedUntil + toSteady})
+	}
 }
 
 // setSpeed slows a validator's processors by what its host loses. Work that has begun does not notice a stop, so it takes that much longer instead.

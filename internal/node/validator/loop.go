@@ -62,6 +62,9 @@ func (n *node) handle(first func()) {
 	n.core.SetTime(n.now())
 	n.core.AwaitCalls(n.calls.end(n.steady()))
 	waiting := len(n.events)
+	for _, stall := range n.stalls.take(n.steady()) {
+		n.core.Stalled(stall)
+	}
 	first()
 	for range waiting {
 		(<-n.events)()

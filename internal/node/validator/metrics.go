@@ -39,6 +39,8 @@ func (n *node) register(registry *prometheus.Registry) {
 	}
 	gauge("clock_error_seconds", "How far this host's wall clock is ahead of chain time.",
 		func(v consensus.View) float64 { return n.clockError(v).Seconds() })
+	gauge("stalled_share", "The share of the last few seconds in which this process got no processor.",
+		func(v consensus.View) float64 { return float64(v.LostPercent) / 100 })
 	gauge("round", "The current round.",
 		func(v consensus.View) float64 { return float64(v.Term.Round()) })
 	gauge("backlog_seconds", "How long the waiting work will take at the validators that the chain depends on. Payments are limited from 0.15 on.",

@@ -131,6 +131,7 @@ type node struct {
 	backfill   *backfill.Backfill
 	standstill backfill.Standstill
 	peers      peerWatch
+	stalls     stallWatch
 	syncs      daemon.SyncTimer
 	busy       monitor.StepTimer
 }
@@ -295,6 +296,7 @@ func (n *node) run(ctx, stop context.Context, group *errgroup.Group) (err error)
 	group.Go(func() error { n.chores.run(ctx); return nil })
 	group.Go(func() error { n.door.run(ctx); return nil })
 	group.Go(func() error { n.pulse(ctx); return nil })
+	group.Go(func() error { n.stalls.run(ctx, n.steady); return nil })
 	group.Go(func() error { n.forward.run(ctx); return nil })
 	group.Go(func() error { n.backfill.Run(ctx); return nil })
 	group.Go(func() error { n.serveOperator(ctx); return nil })
@@ -377,7 +379,7 @@ func (n *node) Health() rpc.Health {
 	}
 	view, network := n.currentView(), n.replica.Network()
 	health := rpc.Health{CaughtUp: view.Voting, Voting: view.Voting && !view.DiskStuck, Lane: n.self, Key: seat.key, NextKey: seat.next}
-	health.Stale = n.coarse() >= view.FreshUntil || view.DiskStuck
+	health.Stale, health.Slow = n.coarse() >= view.FreshUntil || view.DiskStuck, view.Slow
 	switch {
 	case !health.Stale:
 	case seat.whyNone != "":

@@ -31,7 +31,7 @@ type status struct {
 	ack      health.Ack
 	receipt  election.Receipt
 	holdings mempool.Holdings
-	// report is left out if it is zero, as it is while all is well.
+	// report is left out if it is zero, as it is while all is well. The one byte of health.LostPercent then takes its place, unless that is zero too.
 	report recovery.Report
 }
 
@@ -48,7 +48,10 @@ func (s *status) encodeShared() []byte {
 func (s *status) encode(shared []byte) []byte {
 	b := s.holdings.Append(s.receipt.Append(s.ack.Append(shared)))
 	if s.report != (recovery.Report{}) {
-		b = s.report.Append(b)
+		return s.report.Append(b)
+	}
+	if s.health.LostPercent > 0 {
+		return append(b, s.health.LostPercent)
 	}
 	return b
 }
@@ -78,7 +81,10 @@ func (s *status) Read(d *chain.Decoder) {
 	}
 	s.ack.Read(d)
 	s.receipt.Read(d)
-	if s.holdings.Read(d); d.More() {
+	if s.holdings.Read(d); d.Left() == 1 {
+		s.health.LostPercent = d.Uint8()
+		d.Require(s.health.LostPercent > 0 && s.health.LostPercent <= 100, "a share of time out of range")
+	} else if d.More() {
 		s.report.Read(d)
 	}
 }
@@ -121,7 +127,9 @@ func (c *Core) tellPeers() {
 		if s.ack, s.receipt, s.holdings = c.health.Ack(v, received[v]), c.election.ReceiptFor(v), nil; c.mempool.NeedsHoldings(v) {
 			s.holdings = holdings
 		}
-		s.report = c.reportFor(v)
+		if s.report, s.health.LostPercent = c.reportFor(v), 0; c.rulesKnownTo(v).KnowsStalls {
+			s.health.LostPercent = c.health.LostPercent()
+		}
 		if c.health.Flow.AcrossThinLink(v) {
 			c.Send(v, wire.HeartbeatAlone, s.encodeBrief())
 		} else {
@@ -136,9 +144,16 @@ func (c *Core) reportFor(v chain.Validator) recovery.Report {
 		return recovery.Report{}
 	}
 	report := c.election.Report()
-	// An earlier build would ban us for that byte, and a peer that is silent may have gone back to one.
-	report.Anchored = report.Anchored && c.heard[v].protocol.Rules().KnowsAnchors && c.Now-c.health.Peers[v].HeardAt < health.EchoLimit
+	report.Anchored = report.Anchored && c.rulesKnownTo(v).KnowsAnchors
 	return report
+}
+
+// rulesKnownTo says what a peer's build can read. An earlier build would ban us for more, and a peer that is silent may have gone back to one.
+func (c *Core) rulesKnownTo(v chain.Validator) chain.Rules {
+	if c.Now-c.health.Peers[v].HeardAt >= health.EchoLimit {
+		return chain.Rules{}
+	}
+	return c.heard[v].protocol.Rules()
 }
 
 func (c *Core) onStatus(from chain.Validator, s *status, arrived time.Duration) {

@@ -32,6 +32,10 @@ type View struct {
 	DiskStuck bool
 	// BacksOff says that it does without sub-blocks, because its link is too thin for them.
 	BacksOff bool
+	// Slow says that its process stalls clearly more than most validators', so that wallets and read nodes had better use another.
+	Slow bool
+	// LostPercent is as in health.Heartbeat.
+	LostPercent uint8
 	// RenewsMarker says that a sync marker may be dated now. Otherwise it keeps the date of the one that proved the disk: a
 	// host that the validator has left must not keep its marker valid by starting a process that never rejoins.
 	RenewsMarker bool
@@ -98,7 +102,7 @@ func (c *Core) View() View {
 		view.Progress.Locked = c.log.SyncedLock()
 	}
 	view.RenewsMarker = c.election.Rejoined()
-	view.BacksOff = c.health.Flow.BacksOff()
+	view.BacksOff, view.Slow, view.LostPercent = c.health.Flow.BacksOff(), c.health.LimpsMoreThanMost, c.health.LostPercent()
 	view.Load, view.Queue = c.health.Figures()
 	view.Awaited, _, _ = c.follower.Next()
 	view.AwaitsRoot = view.Awaited != nil && view.Awaited.StateBlock > c.log.Head().StateBlock && !c.Replica.RootReady(view.Awaited.StateBlock)

@@ -204,7 +204,7 @@ func (e *Election) ShouldStay() bool {
 		}
 	}
 	own := e.State()
-	return own.CanVote() && !own.Choked && !e.Leaving
+	return own.CanVote() && !own.Choked && !e.Leaving && !e.detector.Limps
 }
 
 // KeepsTerm reports whether we have done so, and the next block is ours without an election.
@@ -226,7 +226,7 @@ func (e *Election) rotate() {
 	term, head := e.log.Raft.Term(), e.log.Head()
 	round := term.Round()
 	if told := e.log.Durable().Term; term != round.Start() && told != told.Round().Start() { // statuses carry the synced term
-		e.slow = e.detector.Slow
+		e.slow = e.detector.Slow || e.detector.LimpsMoreThanMost
 	}
 	switch mayCampaign := e.Rejoined() && !outrunsDisk(e.log); {
 	case head.Closes && head.Term == term && head.Next == e.Self && mayCampaign && e.log.CanExtend() && !e.log.EpochIsOver() && !e.KeepsTerm() && !owesEntries(e.log):

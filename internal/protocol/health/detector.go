@@ -49,6 +49,8 @@ type Heartbeat struct {
 	Clock  chaintime.Report
 	// Reach is how long the sender takes to sync its disk and hear back from a majority.
 	Reach time.Duration
+	// LostPercent is how much of its time the sender's process has lately not run. Older builds cannot read it, so Status.Append leaves it out.
+	LostPercent uint8
 }
 
 // An Echo goes with each heartbeat, and differs for each addressee. It returns the latest heartbeat that the
@@ -70,6 +72,8 @@ type Detector struct {
 	Alive int
 	// StandsAside is as in Peer, for ourselves.
 	StandsAside bool
+	// Limps is too. LimpsMoreThanMost holds for fewer than half of the validators, so the others can take their clients.
+	Limps, LimpsMoreThanMost bool
 	// Slow says that most validators take clearly less than our reach, which is as in Heartbeat, or that we are backlogged.
 	// It only makes us a worse candidate, and bears on no suspicion or timeout.
 	Slow, backlogged bool
@@ -96,6 +100,9 @@ type Detector struct {
 	unsteady bool
 	// pulseLateness is the worst that a healthy peer's pulses have lately had.
 	pulseLateness time.Duration
+	stalls        ownStalls
+	// allStall says that even the best quarter of the validators do.
+	allStall bool
 }
 
 // NewDetector returns a detector in which no peer is live yet. boot is the number in our own heartbeats.
@@ -150,6 +157,8 @@ func (d *Detector) hear(from chain.Validator, h Heartbeat, echo Echo, arrived ti
 	live := echo.Boot == d.boot && roundTrip >= 0 && arrived-echo.SentAt < EchoLimit
 	if live {
 		p.measure(h, echo, roundTrip, arrived)
+		p.queue = d.stalls.netOf(p.queue, arrived)
+		p.noteRead(echo.Queued)
 	}
 	d.changed = d.changed || live != p.Live || h.Clock.Running != p.last.Clock.Running
 	p.last, p.HeardAt, p.Live, p.sendQueue = h, arrived, live, echo.Queued
@@ -212,6 +221,7 @@ func (d *Detector) Review(now time.Duration) {
 	}
 	d.reviewedAt, d.sendQueue = now, sortedAt(sendQueues, len(sendQueues)/2)
 	d.reviewPulses(now)
+	d.reviewStalls()
 	d.unsteady = d.Queueing() || lossy >= d.quorum-1 && lossy > 0
 	if d.majorityRoundTrip = 0; d.HasMajority() {
 		d.majorityRoundTrip = sortedAt(roundTrips, d.quorum-1)

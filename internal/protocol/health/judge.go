@@ -80,16 +80,20 @@ func (m *Monitor) ProposalDelay() time.Duration {
 	return min(max(m.unchecked-harmlessDelay, 0), maxDelay)
 }
 
-// Successor returns the first candidate that is no busier than most. If none seems so, the fault
+// Successor returns the first candidate that is no busier than most, and if possible one that does not limp. If all seem busier, the fault
 // may lie with our own link, and it returns whichever says that it is least late, or else ourselves.
 func (m *Monitor) Successor(candidates iter.Seq[chain.Validator]) chain.Validator {
 	worst := func(r *Report) time.Duration { return max(r.Lateness, r.LaneDelay, r.Backlog) }
 	best, least := m.Self, worst(&m.own)
 	for v := range candidates {
+		delay := worst(&m.flows.peers[v].Report) + slowMargin
 		if m.keepsUp(v) {
-			return v
+			if !m.Peers[v].Limps {
+				return v
+			}
+			delay = -1
 		}
-		if delay := worst(&m.flows.peers[v].Report) + slowMargin; delay < least {
+		if delay < least {
 			best, least = v, delay
 		}
 	}
@@ -128,7 +132,7 @@ func (m *Monitor) Relays() (able [chain.MaxValidators]bool) {
 	usualRise, busy := median(m.Detector, 0, m.rise), m.busyRate()
 	for v := range m.Living() {
 		p := &m.flows.peers[v]
-		able[v] = p.Admitting <= busy && !p.Recovering && m.rise(v) <= usualRise+slowMargin && m.keepsUp(v) && !m.Silent(v, m.env.Now)
+		able[v] = !m.Peers[v].Limps && p.Admitting <= busy && !p.Recovering && m.rise(v) <= usualRise+slowMargin && m.keepsUp(v) && !m.Silent(v, m.env.Now)
 	}
 	return able
 }
@@ -136,15 +140,15 @@ func (m *Monitor) Relays() (able [chain.MaxValidators]bool) {
 // QueuedLately reports whether our sub-blocks have had to queue on their way to a peer, within about a rotation of proposers.
 func (m *Monitor) QueuedLately(v chain.Validator) bool { return m.env.Now < m.progress[v].queuedUntil }
 
-// Responsive reports whether a peer hears us, and its heartbeats come about as promptly as most validators'.
+// Responsive reports whether a peer hears us, does not limp, and its heartbeats come about as promptly as most validators'.
 func (m *Monitor) Responsive(v chain.Validator) bool {
 	p := &m.Peers[v]
-	return p.Live && !p.Deaf && !m.quiet(v, m.env.Now) && p.queue <= m.queue+slowMargin
+	return p.Live && !p.Deaf && !p.Limps && !m.quiet(v, m.env.Now) && p.queue <= m.queue+slowMargin
 }
 
-// Lags reports whether a peer is behind the end of our log or has been away lately, and so has probably missed what we have.
+// Lags reports whether a peer is behind the end of our log, limps or has been away lately, and so has probably missed what we have.
 func (m *Monitor) Lags(v chain.Validator, last uint64) bool {
-	return m.flows.peers[v].Recovering || !m.hasGoodLinks(v) || m.progress[v].Last+env.MaxUnlocked < last
+	return m.flows.peers[v].Recovering || m.Peers[v].Limps || !m.hasGoodLinks(v) || m.progress[v].Last+env.MaxUnlocked < last
 }
 
 // LaneIsLate reports whether a lane's sub-blocks may reach the others well after a partial block that names them.

@@ -22,6 +22,10 @@ type Peer struct {
 	Deaf bool
 	// StandsAside is its own word that it will not propose, because it backs off.
 	StandsAside bool
+	// Limps says that its process stalls clearly more than the best quarter's, by its own word or by how late it reads our heartbeats.
+	Limps bool
+	// lateReads is the share of those that it has lately read late.
+	lateReads float64
 	// queue is how long its latest heartbeat waited in queues. sendQueue is what it says of ours.
 	queue, sendQueue time.Duration
 	Credit

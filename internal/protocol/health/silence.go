@@ -25,7 +25,7 @@ const (
 // unless the sender alone has a queue on its link.
 func (d *Detector) HearPulse(from chain.Validator, arrived time.Duration) {
 	p := &d.Peers[from]
-	if gap := arrived - p.lastSign(); p.Live && p.pulsing() && gap < SilenceLimit && !d.queuesAlone(p) {
+	if gap := d.stalls.netOf(arrived-p.lastSign(), arrived); p.Live && p.pulsing() && gap < SilenceLimit && !d.queuesAlone(p) {
 		p.earliness.add(arrived, distanceMemory, PulseInterval-gap)
 		d.pulseLateness = max(d.pulseLateness, gap-PulseInterval)
 	}
@@ -62,7 +62,11 @@ func (d *Detector) Gone(v chain.Validator, now time.Duration) bool {
 // tolerance returns how late a message may be before that means anything. It is half as much again
 // as the latest pulse of the last few seconds, so it grows on a lossy network or on busy hosts.
 func (d *Detector) tolerance() time.Duration {
-	return max(d.pulseLateness*3/2, leastTolerance) + 4*d.queue
+	least := leastTolerance
+	if d.allStall { // another proposer would do no better
+		least = SilenceLimit
+	}
+	return max(d.pulseLateness*3/2, least) + 4*d.queue
 }
 
 // Silent reports whether a peer's next pulse or heartbeat is overdue. That is a suspicion, for which one

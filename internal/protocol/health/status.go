@@ -25,7 +25,7 @@ type Ack struct {
 // Status returns what to tell the peers now.
 func (m *Monitor) Status(clock chaintime.Report) Status {
 	m.echoesOwed = false
-	return Status{Heartbeat{Boot: m.boot, SentAt: m.env.Now, Clock: clock, Reach: m.reach}, m.own}
+	return Status{Heartbeat{Boot: m.boot, SentAt: m.env.Now, Clock: clock, Reach: m.reach, LostPercent: m.LostPercent()}, m.own}
 }
 
 // ToldAll notes that the next Status goes to every peer.
