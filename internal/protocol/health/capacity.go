@@ -21,11 +21,14 @@ func (m *Monitor) measureLink(live []chain.Validator) float64 {
 	peers := slices.DeleteFunc(slices.Clone(live), func(v chain.Validator) bool {
 		return m.Peers[v].Distance() < m.load.RoundTrip/2 || !m.hasGoodLinks(v)
 	})
+	if steady := slices.DeleteFunc(slices.Clone(peers), func(v chain.Validator) bool { return m.Peers[v].Limps }); len(steady) > 0 {
+		peers = steady
+	}
 	var queue time.Duration // a train waits behind what our lane has just sent
 	if capacity := m.linkCapacity(len(live)); capacity > 0 {
 		queue = time.Duration(m.flows.justSent(m.env.Now) / capacity * float64(time.Second))
 	}
-	m.prober.step(m.env.Now, peers, func(v chain.Validator) time.Duration { return m.Peers[v].RoundTrip() + queue })
+	m.prober.step(m.env.Now, peers, func(v chain.Validator) time.Duration { return m.Peers[v].RoundTrip() + m.Peers[v].stallSlack() + queue })
 	return borneOut(m.linkCapacity(len(live)), m.load.Sent)
 }
 
@@ -49,6 +52,7 @@ func (m *Monitor) HearProbe(from chain.Validator, probe *Probe, arrived time.Dur
 	if probe.role == probeAnswer {
 		m.prober.hear(m.env.Now, from, probe)
 	} else if answer, due := m.progress[from].stopwatch.hear(probe, arrived); due {
+		answer.whole, answer.tail = m.stalls.netOf(answer.whole, arrived), m.stalls.netOf(answer.tail, arrived)
 		m.env.Send(from, wire.Urgent, answer.encode())
 	}
 }

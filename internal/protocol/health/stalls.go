@@ -55,7 +55,10 @@ func (o *ownStalls) netOf(lateness, read time.Duration) time.Duration {
 }
 
 // Stalled notes a stall of our own. It must come before the messages that waited for its end.
-func (d *Detector) Stalled(s Stall) { d.stalls.add(s) }
+func (m *Monitor) Stalled(s Stall) {
+	m.stalls.add(s)
+	m.prober.last.lateAt += s.To - s.From
+}
 
 // LostPercent returns how much of its time this process has lately lost.
 func (d *Detector) LostPercent() uint8 {
@@ -67,6 +70,14 @@ func (p *Peer) noteRead(queued time.Duration) {
 	if p.lateReads *= 1 - 1.0/echoesKept; queued > lateRead {
 		p.lateReads += 1.0 / echoesKept
 	}
+}
+
+// stallSlack returns how much later than a steady one the peer may answer, by its own word.
+func (p *Peer) stallSlack() time.Duration {
+	if float64(p.last.LostPercent)/100 > limpMargin {
+		return SilenceLimit
+	}
+	return 0
 }
 
 // reviewStalls decides who limps. That is relative, so that some validators are always left to do the work of the others.
