@@ -72,6 +72,15 @@ func (p *Peer) noteRead(queued time.Duration) {
 	}
 }
 
+// stalledDuring returns how much of a wait for a majority, which has lasted until now, the stalls of the hosts explain.
+func (d *Detector) stalledDuring(wait, now time.Duration) time.Duration {
+	own := wait - d.stalls.netOf(wait, now)
+	if d.allStall {
+		return own + longestCounted
+	}
+	return own
+}
+
 // stallSlack returns how much later than a steady one the peer may answer, by its own word.
 func (p *Peer) stallSlack() time.Duration {
 	if float64(p.last.LostPercent)/100 > limpMargin {
