@@ -28,6 +28,7 @@ Bugs have [a journal of their own](bugs/README.md).
 | [admission](admission.md) | Admission follows how late the work is, and has no model of the bottleneck. It replaced both gates. |
 | [spreading](spreading.md) | Quiet lanes send directly, and busy ones through relays. Three designs were run on separate hosts. |
 | [full-links](full-links.md) | Why thin links collapsed the chain, and the rules that we first added, one for each cause. |
+| [limping-validators](limping-validators.md) | A validator measures its own stalls, and the others route around it. A deposed proposer does not succeed itself. |
 | [lateness](lateness.md) | Links are measured by how late sub-blocks arrive. That replaced those rules. |
 | [remembering-capacity](remembering-capacity.md) | One estimator keeps a capacity apart from a brake, so that idle links after a flood are not taken for room. |
 | [bursts](bursts.md) | Probes find a link's speed before a burst comes, and only evidence lowers it. |
