@@ -10,6 +10,7 @@ package health
 import (
 	"cmp"
 	"iter"
+	"math"
 	"slices"
 	"time"
 
@@ -238,4 +239,18 @@ func (d *Detector) Review(now time.Duration) {
 func sortedAt[T cmp.Ordered](values []T, n int) T {
 	slices.Sort(values)
 	return values[n]
+}
+
+// median returns the median of a figure of ours and of the live peers, which no minority of them can move.
+func median[T cmp.Ordered](d *Detector, own T, figure func(chain.Validator) T) T {
+	figures := append(make([]T, 0, chain.MaxValidators), own)
+	for v := range d.Living() {
+		figures = append(figures, figure(v))
+	}
+	return sortedAt(figures, len(figures)/2)
+}
+
+// Approach moves an exponentially weighted average towards a value, forgetting the past over the given time.
+func Approach(average, value float64, elapsed, over time.Duration) float64 {
+	return value + (average-value)*math.Exp(-elapsed.Seconds()/over.Seconds())
 }

@@ -54,12 +54,6 @@ func (o *ownStalls) netOf(lateness, read time.Duration) time.Duration {
 	return max(lateness, 0)
 }
 
-// Stalled notes a stall of our own. It must come before the messages that waited for its end.
-func (m *Monitor) Stalled(s Stall) {
-	m.stalls.add(s)
-	m.prober.last.lateAt += s.To - s.From
-}
-
 // LostPercent returns how much of its time this process has lately lost.
 func (d *Detector) LostPercent() uint8 {
 	return uint8(math.Round(100 * d.stalls.shareAt(d.reviewedAt)))
