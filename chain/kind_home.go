@@ -1,6 +1,9 @@
 package chain
 
-import "errors"
+import (
+	"errors"
+	"fmt"
+)
 
 // A home gathers accounts, so that a small node can follow just their payments. It is named by its keeper, which is an
 // ordinary account. Both sides must agree: the keeper admits an account, and then that account sets its home.
@@ -26,26 +29,45 @@ func AdmissionKey(keeper, account Address) RecordKey {
 }
 
 var (
-	setHomeKind = homeKind("set_home", setHomeCode, "change of home", executeSetHome)
-	admitKind   = homeKind("admit_to_home", admitCode, "admission to a home", executeAdmission)
-	removeKind  = homeKind("remove_from_home", removeCode, "removal from a home", executeRemoval)
+	setHomeKind = homeKind("set_home", setHomeCode, executeSetHome)
+	admitKind   = homeKind("admit_to_home", admitCode, executeAdmission)
+	removeKind  = homeKind("remove_from_home", removeCode, executeRemoval)
 )
 
-func homeKind(name string, code uint8, description string, execute func(Ledger, *Receipt) (Outcome, Reason)) Kind {
+func homeKind(name string, code uint8, execute func(Ledger, *Receipt) (Outcome, Reason)) Kind {
 	return Kind{
 		Name: name, Code: code, Right: MayManage, Execute: execute,
 		Allowed:  func(r Rules) bool { return r.Slices },
-		Describe: func(*Receipt) string { return description },
+		Describe: describeHomeChange,
 		Leg: func(r *Receipt, i int) (Posting, bool) {
 			return Posting{From: r.Payer, To: r.Payee, Type: Noted}, i == 0
 		},
 		Check: func(p *Purchase) error {
-			if p.Amount != 0 || p.Payee == (Address{}) && code != setHomeCode {
-				return errors.New("a change to a home has no amount, and an admission or a removal names an account")
+			if p.Amount != 0 || p.Reference != "" || p.Salt.MarksRequest() { // Anybody can name a shop, whose till must not take that for an order.
+				return errors.New("a change to a home has no amount, reference or request")
+			} else if p.Payee == (Address{}) && code != setHomeCode {
+				return errors.New("an admission or a removal names an account")
 			}
 			return nil
 		},
 	}
+}
+
+func describeHomeChange(r *Receipt) string {
+	switch code := r.Details.code(); {
+	case code == admitCode:
+		return fmt.Sprintf("admission of %v to the home of %v", r.Payee, r.Payer)
+	case code == removeCode:
+		return fmt.Sprintf("removal of %v from the home of %v", r.Payee, r.Payer)
+	case r.Payee == Address{}:
+		return fmt.Sprintf("%v leaving its home", r.Payer)
+	}
+	return fmt.Sprintf("%v joining the home of %v", r.Payer, r.Payee)
+}
+
+// IsHomeChange reports whether the purchase sets a home, or admits or removes an account.
+func (p *Purchase) IsHomeChange() bool {
+	return p.Details.code() >= setHomeCode && p.Details.code() <= removeCode
 }
 
 // SettingHome returns the purchase by which the payer moves to the home that the payee keeps, or leaves its home if the payee is zero.

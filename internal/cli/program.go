@@ -39,6 +39,7 @@ type WalletCommands struct {
 	Cancel     cancelCommand     `cmd:"" group:"Wallets and shops" help:"Close a request that nobody has paid."`
 	Release    releaseCommand    `cmd:"" group:"Wallets and shops" help:"Give up a hold."`
 	Hold       holdCommand       `cmd:"" group:"Wallets and shops" help:"Show what has become of a hold."`
+	Home       homeCommand       `cmd:"" group:"Wallets and shops" help:"Show or change the home through which a sliced node follows an account."`
 	Refund     refundCommand     `cmd:"" group:"Wallets and shops" help:"Give back all or part of a payment."`
 	Refunds    refundsCommand    `cmd:"" group:"Wallets and shops" help:"List the refunds of a payment."`
 	Webhook    webhookCommand    `cmd:"" group:"Wallets and shops" help:"Manage an index's webhooks."`

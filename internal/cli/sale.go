@@ -82,6 +82,8 @@ func successWord(p *chain.Purchase) string {
 		return "held"
 	case p.IsRelease():
 		return "released"
+	case p.IsHomeChange():
+		return "done"
 	}
 	if _, cancels := p.Cancels(); cancels {
 		return "cancelled"

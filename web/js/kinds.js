@@ -8,6 +8,7 @@ const kinds = {
   hold: { title: "Hold", done: "placed", effect: "A hold pays nobody. Only its captures do." },
   release: { title: "Release", effect: "This paid nobody. What was left of the hold went back to its payer." },
   cancel_request: { title: "Cancelled request", effect: "This paid nobody. The shop's request can no longer be paid." },
+  home: { title: "Change to a home", effect: "This paid nobody. It only says which small nodes follow an account." },
   keys: { title: "Change of keys" },
   empty: { title: "Empty transfer" },
   issue: { title: "Issue of money", moves: true },
@@ -22,6 +23,7 @@ const keyChanges = ["authorize_key", "revoke_key", "set_guardian", "cancel_recov
 
 export function kindOf({ act, amount, is_refund, details }) {
   if (keyChanges.includes(details?.kind)) return "keys";
+  if (["set_home", "admit_to_home", "remove_from_home"].includes(details?.kind)) return "home";
   if (["hold", "capture", "release", "cancel_request"].includes(details?.kind)) return details.kind;
   if (act) return { issue: "issue", redeem: "redemption", freeze: "freeze", unfreeze: "unfreeze", seize: "seizure" }[act.kind] ?? "act";
   if (amount === "0") return "empty"; // An Ethereum wallet sends one to use up a nonce.

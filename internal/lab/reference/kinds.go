@@ -77,7 +77,7 @@ func (l *Ledger) read(p *chain.Payment, version chain.Protocol, e *Effect) bool 
 	case "cancel_request":
 		return mayCancel(p) && version.Rules().FencesDeclines
 	case "set_home", "admit_to_home", "remove_from_home":
-		return p.Amount == 0 && (p.Payee != nobody || name == "set_home") && version.Rules().Slices
+		return p.Amount == 0 && p.Reference == "" && !marked(p) && (p.Payee != nobody || name == "set_home") && version.Rules().Slices
 	case "keep_only_keys":
 		return possibleKeyChange(p) && version.Rules().KeepsOnlyKeys
 	case "authorize_key", "revoke_key", "set_guardian", "cancel_recovery", "stop_account", "resume_account", "recover_account":

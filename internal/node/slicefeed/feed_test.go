@@ -51,12 +51,20 @@ func must[T any](value T, err error) T {
 	return value
 }
 
+// about returns new terms without an amount or a reference.
+func (f *fixture) about(payer, payee int) chain.Purchase {
+	p := f.Purchase(payer, payee, 0)
+	id := f.ID(p)
+	p.Salt, p.Reference = chain.Salt{0, id[4], id[5], id[6]}, ""
+	return p
+}
+
 func (f *fixture) admit(by, account int) chain.Purchase {
-	return must(f.Purchase(by, account, 0).AdmittingToHome())
+	return must(f.about(by, account).AdmittingToHome())
 }
 
 func (f *fixture) join(account, home int) chain.Purchase {
-	return must(f.Purchase(account, home, 0).SettingHome())
+	return must(f.about(account, home).SettingHome())
 }
 
 func (f *fixture) homeOf(account int) slicing.Set {
@@ -210,7 +218,7 @@ func TestOnlyAnAdmittedAccountJoinsAndItsKeeperCanRemoveIt(t *testing.T) {
 		if r := f.node.Finalize(f.join(stranger, keeper)).Receipts[0]; r.Reason != chain.NotAdmitted {
 			t.Fatalf("a stranger's joining is %v for %v", r.Outcome, r.Reason)
 		}
-		byRival, removal := must(f.Purchase(rival, shop, 0).RemovingFromHome()), must(f.Purchase(keeper, shop, 0).RemovingFromHome())
+		byRival, removal := must(f.about(rival, shop).RemovingFromHome()), must(f.about(keeper, shop).RemovingFromHome())
 		f.node.Finalize(f.Purchase(shopper, stranger, 1), byRival)
 		if c.expect(byRival); !c.roster.Has(f.Address(shop)) {
 			t.Fatal("a rival has removed the shop")

@@ -320,7 +320,7 @@ func (r *replay) execute(parent *ledger.Layer, p *partial, summary *Summary) (*l
 
 func (r *replay) checkSlices(p *partial) error {
 	if r.homes == nil { // No account has moved since the ledger's base, or there would be a directory.
-		r.homes = slicing.NewDirectory(r.parent.Seq, r.ledger.Homes)
+		r.homes = slicing.NewDirectory(r.parent.Seq, r.ledger.Homes, parallel.For)
 	}
 	var extension chain.Hash
 	if extension, r.homes = r.homes.Commit(p.Seq, p.receipts, parallel.For); extension != p.Extension {

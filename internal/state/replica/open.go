@@ -94,7 +94,7 @@ func (o *Options) hashesKept() uint64 {
 
 // startAt makes a ledger's block the whole chain in memory. At the genesis, the head is empty.
 func (r *Writer) startAt(l *ledger.Ledger, b backlog, from *snapshotHead) {
-	homes := slicing.NewDirectory(b.base.Seq, l.Homes)
+	homes := slicing.NewDirectory(b.base.Seq, l.Homes, r.sideBySide)
 	r.start(&Executed{Frame: chain.Frame{Header: b.base}, governance: l.Base().Governance(), layer: l.Base(), homes: homes}, from.ancestors, from.anchor)
 	r.backlog, r.Snapshots.captured = b, nil
 	r.ledgerMu.Lock()

@@ -87,7 +87,7 @@ func (s *Slices) homesBefore(h *chain.Header) (*slicing.Directory, error) {
 	case parent >= v.first():
 		return v.entry(parent).homes, nil
 	}
-	if homes, known := v.entry(v.first()).homes.Before(h.Seq - 1); known {
+	if homes, known := v.entry(v.first()).homes.Before(h.Seq-1, s.blocks.sideBySide); known {
 		return homes, nil
 	}
 	return nil, fmt.Errorf("the homes before partial block %d: %w", h.Seq, ErrPruned)

@@ -3,7 +3,6 @@ package slicing
 import (
 	"cmp"
 	"iter"
-	"maps"
 	"slices"
 
 	"kestrel/chain"
@@ -35,12 +34,12 @@ type logged struct {
 }
 
 // NewDirectory returns the directory after a partial block, given the accounts that have a home then, and their homes.
-func NewDirectory(seq uint64, homes iter.Seq2[chain.Address, chain.Address]) *Directory {
+func NewDirectory(seq uint64, homes iter.Seq2[chain.Address, chain.Address], each SideBySide) *Directory {
 	var moves []Move
 	for account, home := range homes {
 		moves = append(moves, Move{Account: account, To: home})
 	}
-	return (&Directory{table: new(table), since: seq}).with(moves)
+	return (&Directory{table: new(table), since: seq}).with(moves, each)
 }
 
 // HomeOf returns the keeper of an account's home, or zero.
@@ -63,11 +62,11 @@ func movesOf(receipts []chain.Receipt, places []uint32, homeOf func(chain.Addres
 }
 
 // after returns the directory after a partial block with these moves.
-func (d *Directory) after(seq uint64, moves []Move) *Directory {
+func (d *Directory) after(seq uint64, moves []Move, each SideBySide) *Directory {
 	if len(moves) == 0 {
 		return d
 	}
-	next, keep, count := d.with(moves), len(d.log), len(moves)
+	next, keep, count := d.with(moves, each), len(d.log), len(moves)
 	for ; keep > 0; keep-- {
 		if count += len(d.log[keep-1].moves); count > historyMoves || d.log[keep-1].seq+HistoryPartials < seq {
 			next.since = d.log[keep-1].seq
@@ -79,7 +78,7 @@ func (d *Directory) after(seq uint64, moves []Move) *Directory {
 }
 
 // Before returns the directory as it was after an earlier partial block, or false if that is forgotten.
-func (d *Directory) Before(seq uint64) (_ *Directory, known bool) {
+func (d *Directory) Before(seq uint64, each SideBySide) (_ *Directory, known bool) {
 	if seq < d.since {
 		return nil, false
 	}
@@ -93,7 +92,7 @@ func (d *Directory) Before(seq uint64) (_ *Directory, known bool) {
 	if len(back) == 0 {
 		return d, true
 	}
-	earlier := d.with(back)
+	earlier := d.with(back, each)
 	earlier.log = d.log[:keep]
 	return earlier, true
 }
@@ -102,31 +101,45 @@ func (d *Directory) Before(seq uint64) (_ *Directory, known bool) {
 func (d *Directory) Since() uint64 { return d.since }
 
 // with applies moves in order, and leaves the log to the caller.
-func (d *Directory) with(moves []Move) *Directory {
-	net := make(map[chain.Address]Move, len(moves))
-	for _, m := range moves {
-		if first, again := net[m.Account]; again {
-			m.From = first.From
-		}
-		net[m.Account] = m
-	}
-	cells, byHome := make([]cell, 0, len(net)), map[chain.Address][]edit[member]{}
-	for account, m := range net {
-		if m.From != m.To {
-			cells = append(cells, cell{account, m.To})
-			byHome[m.From] = append(byHome[m.From], edit[member]{member(account), true})
-			byHome[m.To] = append(byHome[m.To], edit[member]{member(account), false})
+func (d *Directory) with(moves []Move, each SideBySide) *Directory {
+	var byHome [256][]step
+	for i := range moves {
+		for end, home := range [...]*chain.Address{&moves[i].From, &moves[i].To} {
+			if *home != (chain.Address{}) {
+				byHome[home[0]] = append(byHome[home[0]], step{*home, moves[i].Account, uint32(2*i + end)})
+			}
 		}
 	}
-	delete(byHome, chain.Address{})
-	households := make([]edit[household], 0, len(byHome))
-	for _, keeper := range slices.SortedFunc(maps.Keys(byHome), func(a, b chain.Address) int { return compare(&a, &b) }) {
-		edits := byHome[keeper]
-		slices.SortFunc(edits, func(a, b edit[member]) int { return compare(&a.row, &b.row) })
-		members := d.membersOf(keeper).with(edits, 0)
-		households = append(households, edit[household]{household{keeper, members}, members == nil})
+	var households [len(byHome)][]edit[household]
+	eachFilled(&byHome, each, func(i int) { households[i] = d.householdsAfter(byHome[i]) })
+	return &Directory{table: d.table.with(moves, each), homes: d.homes.with(slices.Concat(households[:]...), 0), since: d.since}
+}
+
+// A step is half a move. Its turn is even if the account leaves the home, and odd if it enters.
+type step struct {
+	home, account chain.Address
+	turn          uint32
+}
+
+func (d *Directory) householdsAfter(steps []step) (households []edit[household]) {
+	slices.SortFunc(steps, func(a, b step) int {
+		if a.home != b.home {
+			return compare(&a.home, &b.home)
+		}
+		return cmp.Or(compare(&a.account, &b.account), cmp.Compare(a.turn, b.turn))
+	})
+	var edits []edit[member]
+	for i, s := range steps {
+		lastOfHome := i+1 == len(steps) || steps[i+1].home != s.home
+		if lastOfHome || steps[i+1].account != s.account {
+			edits = append(edits, edit[member]{member(s.account), s.turn%2 == 0})
+		}
+		if lastOfHome {
+			members := d.membersOf(s.home).with(edits, 0)
+			households, edits = append(households, edit[household]{household{s.home, members}, members == nil}), edits[:0]
+		}
 	}
-	return &Directory{table: d.table.with(cells), homes: d.homes.with(households, 0), since: d.since}
+	return households
 }
 
 func (d *Directory) membersOf(keeper chain.Address) *trie[member] {
@@ -151,5 +164,8 @@ type entry struct {
 }
 
 func compareEntries(a, b entry) int {
-	return cmp.Or(compare(&a.home, &b.home), cmp.Compare(a.place, b.place))
+	if a.home != b.home {
+		return compare(&a.home, &b.home)
+	}
+	return cmp.Compare(a.place, b.place)
 }

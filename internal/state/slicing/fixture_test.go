@@ -46,7 +46,7 @@ func newWorld(seed uint64, accounts, keepers int) *world {
 	for i := range w.IntN(accounts) {
 		w.homes[address(i)] = w.keeper()
 	}
-	w.directory = slicing.NewDirectory(0, maps.All(w.homes))
+	w.directory = slicing.NewDirectory(0, maps.All(w.homes), inTurn)
 	return w
 }
 

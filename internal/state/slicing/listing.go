@@ -57,7 +57,7 @@ func (d *Directory) Commit(seq uint64, receipts []chain.Receipt, each SideBySide
 	}
 	l := idleListings.Get().(*listing)
 	defer idleListings.Put(l)
-	next = d.after(seq, l.fill(d, receipts, each))
+	next = d.after(seq, l.fill(d, receipts, each), each)
 	subtrees := make([]chain.Hash, (len(l.slices)+leavesPerShare-1)/leavesPerShare)
 	each(len(subtrees), func(i int) { subtrees[i] = chain.Fold(l.hashShare(i)) })
 	l.receipts = nil
@@ -78,7 +78,7 @@ func (d *Directory) Cut(f *chain.Frame, each SideBySide) (_ *Cut, next *Director
 			if job == 0 {
 				c.receiptsTree = unpruned(chain.NewTree(chain.Leaves(f.Receipts)))
 			} else {
-				next = d.after(f.Header.Seq, c.list(d, each))
+				next = d.after(f.Header.Seq, c.list(d, each), each)
 			}
 		})
 	}
@@ -188,7 +188,7 @@ func (s *share) findHomes(d *Directory) {
 			if shards[i] == nil {
 				continue
 			}
-			if c := shards[i].probe(&run[i].account, run[i].hash); c.home != (chain.Address{}) {
+			if c := &shards[i][shards[i].probe(&run[i].account, run[i].hash)]; !c.isFree() {
 				s.byHome = append(s.byHome, entry{Home(c.home), run[i].place})
 			}
 		}

@@ -153,7 +153,7 @@ func TestARosterWithOtherMembersIsCaught(t *testing.T) {
 				continue
 			}
 			set := slicing.NewSet(slicing.Home(home), slicing.Home(w.homes[address(account)]))
-			if _, err := slicing.VerifyRoster(slicing.NewDirectory(1, maps.All(other)).AppendRoster(nil, whole, set), &f.Header, set); err == nil {
+			if _, err := slicing.VerifyRoster(slicing.NewDirectory(1, maps.All(other), inTurn).AppendRoster(nil, whole, set), &f.Header, set); err == nil {
 				t.Fatalf("account %d can be moved to %v", account, home)
 			}
 		}
@@ -164,7 +164,7 @@ func TestADirectoryThatIsLoadedOrTurnedBackCutsAlike(t *testing.T) {
 	w := newWorld(5, 3000, 7)
 	var frames []*chain.Frame
 	for range 25 {
-		loaded := slicing.NewDirectory(w.seq, maps.All(w.homes))
+		loaded := slicing.NewDirectory(w.seq, maps.All(w.homes), inTurn)
 		f, _, _ := w.next(w.IntN(900))
 		if _, _, err := loaded.Cut(f, inTurn); err != nil {
 			t.Fatalf("loaded: %v", err)
@@ -172,7 +172,7 @@ func TestADirectoryThatIsLoadedOrTurnedBackCutsAlike(t *testing.T) {
 		frames = append(frames, f)
 	}
 	for _, f := range frames {
-		before, _ := w.directory.Before(f.Header.Seq - 1)
+		before, _ := w.directory.Before(f.Header.Seq-1, inTurn)
 		if _, _, err := before.Cut(f, inTurn); err != nil {
 			t.Fatalf("turned back: %v", err)
 		}
@@ -184,7 +184,7 @@ func TestADirectoryThatIsLoadedOrTurnedBackCutsAlike(t *testing.T) {
 	w.seq += slicing.HistoryPartials - 5
 	w.next(100)
 	for seq := range last {
-		if _, known := w.directory.Before(seq); known != (seq >= last-5) {
+		if _, known := w.directory.Before(seq, inTurn); known != (seq >= last-5) {
 			t.Errorf("the homes after %d of %d are known: %v", seq, w.seq, known)
 		}
 	}
@@ -225,4 +225,28 @@ func FuzzVerify(f *testing.F) {
 			t.Fatal("false members pass")
 		}
 	})
+}
+
+// The accounts are many enough for their cells to collide, and so to be put back when a neighbour leaves.
+func TestADirectoryFindsEveryHomeAfterManyMoves(t *testing.T) {
+	w := newWorld(4, 1, 5)
+	w.accounts = 150_000
+	for i := range w.accounts {
+		w.homes[address(i)] = w.keeper()
+	}
+	w.directory = slicing.NewDirectory(0, maps.All(w.homes), inTurn)
+	for seq := range uint64(6) {
+		receipts := make([]chain.Receipt, 30_000)
+		for i := range receipts {
+			to := [...]chain.Address{{}, w.keeper()}[w.IntN(2)]
+			receipts[i] = chain.Receipt{Purchase: must(chain.Purchase{Payer: w.account(), Payee: to}.SettingHome()), Outcome: chain.Paid}
+			w.move(&receipts[i])
+		}
+		_, w.directory = w.directory.Commit(seq+1, receipts, inTurn)
+	}
+	for i := range w.accounts {
+		if got := w.directory.HomeOf(address(i)); got != w.homes[address(i)] {
+			t.Fatalf("account %d has the home %v, want %v", i, got, w.homes[address(i)])
+		}
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"hash/maphash"
 	"math/bits"
+	"slices"
 
 	"kestrel/chain"
 )
@@ -41,14 +42,14 @@ func (t *table) shardOf(hash uint64) shard {
 
 func (s shard) start(hash uint64) int { return int(hash >> 32 * uint64(len(s)) >> 32) }
 
-// probe returns the account's cell, or else the free one that it would take.
-func (s shard) probe(account *chain.Address, hash uint64) *cell {
+// probe returns the index of the account's cell, or else the free one that it would take.
+func (s shard) probe(account *chain.Address, hash uint64) int {
 	for i := s.start(hash); ; i++ {
 		if i == len(s) {
 			i = 0
 		}
-		if c := &s[i]; c.account == *account || c.home == (chain.Address{}) {
-			return c
+		if c := &s[i]; c.account == *account || c.isFree() {
+			return i
 		}
 	}
 }
@@ -56,53 +57,91 @@ func (s shard) probe(account *chain.Address, hash uint64) *cell {
 func (t *table) homeOf(account chain.Address) chain.Address {
 	hash := hashAccount(&account)
 	if s := t.shardOf(hash); s != nil {
-		return s.probe(&account, hash).home
+		return s[s.probe(&account, hash)].home
 	}
 	return chain.Address{}
 }
 
-// with returns the table in which some distinct accounts have new homes, or none.
-func (t *table) with(changes []cell) *table {
-	byShard := map[uint16][]cell{}
-	for _, c := range changes {
-		n := uint16(hashAccount(&c.account))
-		byShard[n] = append(byShard[n], c)
+// with returns the table after some moves, in order.
+func (t *table) with(moves []Move, each SideBySide) *table {
+	var byGroup [fanOut][]uint32
+	for i := range moves {
+		group := uint8(hashAccount(&moves[i].Account))
+		byGroup[group] = append(byGroup[group], uint32(i))
 	}
 	next := *t
-	for n, changes := range byShard {
-		group := &next.groups[uint8(n)]
-		if old := t.groups[uint8(n)]; *group == old {
-			if *group = new([fanOut]shard); old != nil {
-				**group = *old
+	eachFilled(&byGroup, each, func(g int) {
+		group := new([fanOut]shard)
+		if t.groups[g] != nil {
+			*group = *t.groups[g]
+		}
+		var byShard [fanOut][]cell
+		for _, i := range byGroup[g] {
+			n := uint8(hashAccount(&moves[i].Account) >> 8)
+			byShard[n] = append(byShard[n], cell{moves[i].Account, moves[i].To})
+		}
+		for n, changes := range &byShard {
+			if changes != nil {
+				group[n] = group[n].with(changes)
 			}
 		}
-		(*group)[n>>8] = (*group)[n>>8].with(changes)
-	}
+		next.groups[g] = group
+	})
 	return &next
 }
 
-func (s shard) with(changes []cell) shard {
-	kept := make([]cell, 0, len(s)+len(changes))
-	dropped := make([]bool, len(s))
-	for _, c := range changes {
-		if c.home != (chain.Address{}) {
-			kept = append(kept, c)
+// eachFilled makes a call for each bucket that is not empty.
+func eachFilled[T any](buckets *[256][]T, each SideBySide, call func(bucket int)) {
+	var filled []int
+	for i := range buckets {
+		if len(buckets[i]) > 0 {
+			filled = append(filled, i)
 		}
+	}
+	each(len(filled), func(i int) { call(filled[i]) })
+}
+
+func (c *cell) isFree() bool { return c.home == chain.Address{} }
+
+// with returns a copy with some changes. It is rebuilt, half full, only if it might be over two thirds full, or is under a quarter.
+func (s shard) with(changes []cell) (next shard) {
+	most := len(changes)
+	for i := range s {
+		if !s[i].isFree() {
+			most++
+		}
+	}
+	if 3*most <= 2*len(s) && 4*most >= len(s) {
+		next = slices.Clone(s)
+	} else {
+		next = make(shard, 2*most)
 		for i := range s {
-			dropped[i] = dropped[i] || s[i].account == c.account
+			if !s[i].isFree() {
+				next.put(s[i])
+			}
 		}
 	}
-	for i, c := range s {
-		if !dropped[i] && c.home != (chain.Address{}) {
-			kept = append(kept, c)
+	for _, c := range changes {
+		if c.isFree() {
+			next.remove(&c.account)
+		} else {
+			next.put(c)
 		}
-	}
-	if len(kept) == 0 {
-		return nil
-	}
-	next := make(shard, 2*len(kept))
-	for _, c := range kept {
-		*next.probe(&c.account, hashAccount(&c.account)) = c
 	}
 	return next
+}
+
+func (s shard) put(c cell) { s[s.probe(&c.account, hashAccount(&c.account))] = c }
+
+// remove puts back the cells that follow, since their probes may have passed over this one.
+func (s shard) remove(account *chain.Address) {
+	i := s.probe(account, hashAccount(account))
+	if s[i].isFree() {
+		return
+	}
+	for s[i], i = (cell{}), (i+1)%len(s); !s[i].isFree(); i = (i + 1) % len(s) {
+		moved := s[i]
+		s[i] = cell{}
+		s.put(moved)
+	}
 }

@@ -20,6 +20,8 @@ import type {
 } from "./api.js";
 import { bytes32, millionths, toHex } from "./bytes.js";
 import { cancelRequest, checkFences, proveCancelled, withdraw } from "./cancel.js";
+import { changeHome, homeOf } from "./home.js";
+import { admitKind, removeKind, setHomeKind } from "./kind-home.js";
 import { WITHDRAWAL, readFence, requestFenceKey } from "./fence.js";
 import { type Capture, Capturer, type HoldChain, type Step, captureStep, releaseStep } from "./capture.js";
 import { Agreement, type Found, agreedRecords } from "./confirmed.js";
@@ -607,6 +609,30 @@ export class Client {
   /** Gives all that is left of a hold back to its payer. Otherwise it is like `capture`. */
   async release(key: Signer, index: Index | undefined, hold: Hex, options: LevelOptions = {}): Promise<IndexedPayment> {
     return this.#useHold(key, index, releaseStep(hold), options);
+  }
+
+  /** Returns the keeper of an account's home at a level, if it has one. It is a current node's word, as `balance` is. */
+  async home(account: string, options: LevelOptions = {}): Promise<Hex | undefined> {
+    return homeOf(this, account, options);
+  }
+
+  /**
+   * Moves the key's account to the home that another keeps, or with null out of its home. That home's nodes see all its
+   * payments from the next partial block on. It is declined with `not_admitted` unless the keeper has called `admitToHome`.
+   * Like the other two changes to a home, it needs version 5 and the right to manage, is safe to repeat, and fails as `pay` does.
+   */
+  async setHome(key: Signer, keeper: string | null, options: LevelOptions = {}): Promise<ProvenReceipt> {
+    return changeHome(this, key, setHomeKind, keeper, checkMembers(options, LEVEL_OPTIONS));
+  }
+
+  /** Lets an account join the home that the key's account keeps, once and within seven days. */
+  async admitToHome(key: Signer, account: string, options: LevelOptions = {}): Promise<ProvenReceipt> {
+    return changeHome(this, key, admitKind, account, checkMembers(options, LEVEL_OPTIONS));
+  }
+
+  /** Takes that back, whether or not the account has joined. An account in another home stays there. */
+  async removeFromHome(key: Signer, account: string, options: LevelOptions = {}): Promise<ProvenReceipt> {
+    return changeHome(this, key, removeKind, account, checkMembers(options, LEVEL_OPTIONS));
   }
 
   /** Returns a hold as it stands at a level, if it is open. It is a current node's word, as `balance` is. */

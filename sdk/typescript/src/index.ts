@@ -10,6 +10,7 @@ export { provesAbsence, verifyAbsence } from "./absence.js";
 export { signMoney, type ActFrame, type MoneyOrder } from "./act.js";
 export type { Capture } from "./capture.js";
 export { type Hold, holdKey, readHold } from "./hold.js";
+export { homeKey } from "./home.js";
 export { Client, type Config, type Order } from "./client.js";
 export type { LevelOptions, Options, RequestOptions } from "./options.js";
 export * from "./errors.js";
