@@ -66,6 +66,18 @@ func BenchmarkCommit(b *testing.B) {
 	}
 }
 
+// BenchmarkFinish is what is left for the beat if the payments have executed ahead of it.
+func BenchmarkFinish(b *testing.B) {
+	frames := retail(country(), 0)
+	for i := 0; b.Loop(); i++ {
+		b.StopTimer()
+		commitment, receipts := country().Begin(), frames[i%len(frames)].Receipts
+		commitment.Add(receipts, parallel.For)
+		b.StartTimer()
+		commitment.Finish(1, receipts, parallel.For)
+	}
+}
+
 func BenchmarkCut(b *testing.B) {
 	frames := retail(country(), 0)
 	whole, _, _ := country().Cut(frames[0], parallel.For)

@@ -164,7 +164,7 @@ type entry struct {
 }
 
 func compareEntries(a, b entry) int {
-	if a.home != b.home {
+	if !same((*chain.Address)(&a.home), (*chain.Address)(&b.home)) {
 		return compare(&a.home, &b.home)
 	}
 	return cmp.Compare(a.place, b.place)

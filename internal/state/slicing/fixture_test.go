@@ -103,8 +103,11 @@ func (w *world) next(payments int) (*chain.Frame, *slicing.Cut, map[slicing.ID][
 		f.Receipts[i] = r
 	}
 	f.Header = chain.Header{Version: 5, Seq: w.seq, Part: 1, Slot: slot, Count: uint32(payments), Receipts: chain.ReceiptsRoot(f.Receipts)}
-	earlier := w.directory
-	f.Header.Extension, w.directory = earlier.Commit(w.seq, f.Receipts, inTurn)
+	earlier, growing := w.directory, w.directory.Begin()
+	for executed := 0; executed < payments; executed += 400 {
+		growing.Add(slices.Clone(f.Receipts[:executed]), inTurn)
+	}
+	f.Header.Extension, w.directory = growing.Finish(w.seq, f.Receipts, inTurn)
 	f.Header.Sign(chainID, chain.NewKey([32]byte{}))
 	cut, _, err := earlier.Cut(f, inTurn)
 	return f, must(cut, err), want

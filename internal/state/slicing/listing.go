@@ -8,24 +8,24 @@ import (
 	"kestrel/chain"
 )
 
-// SideBySide makes the calls for 0 to n-1, perhaps at once, and returns when all have.
-type SideBySide func(n int, call func(i int))
-
 const (
 	// shareLength is how many receipts one processor sorts into slices at a time.
 	shareLength = 512
 	// leavesPerShare is a power of two, so that a share of the leaves is a subtree.
-	leavesPerShare = 128
+	leavesPerShare = 64
 	// homeBits is how many of their first bits the homes are counted by, which leaves little to sort.
 	homeBits = 13
 )
 
 // A listing has the places of the receipts in each slice of one partial block. It is reused, so that a validator makes no garbage.
 type listing struct {
-	receipts  []chain.Receipt
+	// These are by place. They spare the end of the work a cache miss for each receipt.
 	hasSigner []bool
-	shares    []share
-	entries   []entry
+	ids       []chain.ID
+	signers   []chain.Address
+
+	shares  []share
+	entries []entry
 	// slices are those that are not empty, and slice 0. The places of slices[i] begin at starts[i].
 	slices         []ID
 	starts, places []uint32
@@ -48,77 +48,32 @@ type lookup struct {
 	hash    uint64
 }
 
-var idleListings = sync.Pool{New: func() any { return new(listing) }}
-
-// Commit returns the extension of the header of the next partial block, whose payments have executed, and the directory after it.
-func (d *Directory) Commit(seq uint64, receipts []chain.Receipt, each SideBySide) (extension chain.Hash, next *Directory) {
-	if len(receipts) == 0 {
-		return (&roots{homes: d.homes.root()}).extension(), d
-	}
-	l := idleListings.Get().(*listing)
-	defer idleListings.Put(l)
-	next = d.after(seq, l.fill(d, receipts, each), each)
-	subtrees := make([]chain.Hash, (len(l.slices)+leavesPerShare-1)/leavesPerShare)
-	each(len(subtrees), func(i int) { subtrees[i] = chain.Fold(l.hashShare(i)) })
-	l.receipts = nil
-	return (&roots{slices: slicesRoot(len(l.slices), chain.Fold(subtrees)), homes: next.homes.root()}).extension(), next
+// resize keeps what the slice holds, also beyond its length.
+func resize[T any](s []T, length int) []T {
+	return slices.Grow(s[:cap(s)], max(length-cap(s), 0))[:length]
 }
 
-// Cut returns every slice of the next partial block, and the directory after it. It fails unless the header commits to them. It keeps the receipts.
-func (d *Directory) Cut(f *chain.Frame, each SideBySide) (_ *Cut, next *Directory, _ error) {
-	if !chain.Protocol(f.Header.Version).Rules().Slices {
-		return nil, nil, ErrNoSlices
-	}
-	c, next := &Cut{Header: f.Header, Receipts: f.Receipts, Places: make([]uint32, len(f.Receipts))}, d
-	for i := range c.Places {
-		c.Places[i] = uint32(i)
-	}
-	if len(f.Receipts) > 0 {
-		each(2, func(job int) {
-			if job == 0 {
-				c.receiptsTree = unpruned(chain.NewTree(chain.Leaves(f.Receipts)))
-			} else {
-				next = d.after(f.Header.Seq, c.list(d, each), each)
-			}
-		})
-	}
-	if c.roots.homes = next.homes.root(); c.roots.extension() != f.Header.Extension {
-		return nil, nil, badProof("the slices of partial block %d differ from its header", f.Header.Seq)
-	}
-	return c, next, nil
-}
-
-func (c *Cut) list(d *Directory, each SideBySide) []Move {
-	l := idleListings.Get().(*listing)
-	defer idleListings.Put(l)
-	moves := l.fill(d, c.Receipts, each)
-	each((len(l.slices)+leavesPerShare-1)/leavesPerShare, func(i int) { l.hashShare(i) })
-	tree, places := chain.NewTree(slices.Clone(l.leaves)), slices.Clone(l.places)
-	c.leaves, c.leafCount, c.sliceTree = make([]leaf, len(l.slices)), len(l.slices), unpruned(tree)
-	for i := range c.leaves {
-		c.leaves[i] = leaf{uint32(i), l.slices[i], *l.next(i), l.digests[i], places[l.starts[i]:l.starts[i+1]]}
-	}
-	c.roots.slices, l.receipts = slicesRoot(c.leafCount, tree.Root()), nil
-	return moves
-}
-
-func resize[T any](s []T, length int) []T { return slices.Grow(s[:0], length)[:length] }
-
-// fill sorts the receipts into their slices, and returns the moves that they make.
-func (l *listing) fill(d *Directory, receipts []chain.Receipt, each SideBySide) []Move {
-	count := (len(receipts) + shareLength - 1) / shareLength
-	l.receipts, l.hasSigner, l.shares = receipts, resize(l.hasSigner, len(receipts)), resize(l.shares, count+1)
-	each(count, func(i int) {
-		l.shares[i].fill(l, i*shareLength, min((i+1)*shareLength, len(receipts)))
-		l.shares[i].findHomes(d)
+// add fills the shares of the receipts that are new. All the earlier shares are full.
+func (l *listing) add(d *Directory, receipts []chain.Receipt, each SideBySide) {
+	had, count := len(l.shares), len(receipts)
+	l.hasSigner, l.ids, l.signers = resize(l.hasSigner, count), resize(l.ids, count), resize(l.signers, count)
+	l.shares = resize(l.shares, (count+shareLength-1)/shareLength)
+	each(len(l.shares)-had, func(i int) {
+		s, first := &l.shares[had+i], (had+i)*shareLength
+		s.fill(l, receipts[:min(first+shareLength, count)], first)
+		s.findHomes(d)
 	})
+}
+
+// finish sorts the receipts into their slices, and returns the moves that they make.
+func (l *listing) finish(d *Directory, receipts []chain.Receipt, each SideBySide) []Move {
+	l.add(d, receipts, each)
 	var movers []uint32
-	for i := range count {
+	for i := range l.shares {
 		movers = append(movers, l.shares[i].movers...)
 	}
 	// A move shows in the home that it leaves and in the one that it enters, so each always knows its members.
-	moves, last := movesOf(receipts, movers, d.HomeOf), &l.shares[count]
-	last.byAddress, last.byHome = last.byAddress[:0], last.byHome[:0]
+	moves, last := movesOf(receipts, movers, d.HomeOf), &l.shares[len(l.shares)-1]
 	for _, m := range moves {
 		for _, home := range [...]ID{Home(m.From), Home(m.To)} {
 			if home.IsHome() {
@@ -133,11 +88,13 @@ func (l *listing) fill(d *Directory, receipts []chain.Receipt, each SideBySide) 
 	return moves
 }
 
+func (l *listing) leafShares() int { return (len(l.slices) + leavesPerShare - 1) / leavesPerShare }
+
 // fill notes the accounts that some receipts concern: the payer, the payee and both ends of each leg.
-func (s *share) fill(l *listing, first, end int) {
+func (s *share) fill(l *listing, receipts []chain.Receipt, first int) {
 	s.byAddress, s.movers, s.lookups = s.byAddress[:0], s.movers[:0], s.lookups[:0]
-	for i := first; i < end; i++ {
-		r, place, own, ownSlices := &l.receipts[i], uint32(i), len(s.lookups), len(s.byAddress)
+	for i := first; i < len(receipts); i++ {
+		r, place, own, ownSlices := &receipts[i], uint32(i), len(s.lookups), len(s.byAddress)
 		add := func(account *chain.Address) {
 			if listed := place<<8 | uint32(account[0]); !slices.Contains(s.byAddress[ownSlices:], listed) {
 				s.byAddress = append(s.byAddress, listed)
@@ -148,14 +105,15 @@ func (s *share) fill(l *listing, first, end int) {
 		}
 		add(&r.Payer)
 		add(&r.Payee)
-		if l.hasSigner[i] = r.HasSigner(); r.IsPlain() {
+		l.ids[i], l.signers[i] = r.ID, r.Signer
+		if l.hasSigner[i] = !same(&r.Signer, new(chain.Address)); r.IsPlain() {
 			continue
 		}
 		for leg := range r.Legs() {
-			if leg.From != r.Payer {
+			if !same(&leg.From, &r.Payer) {
 				add(&leg.From)
 			}
-			if leg.To != r.Payee {
+			if !same(&leg.To, &r.Payee) {
 				add(&leg.To)
 			}
 		}
@@ -165,32 +123,28 @@ func (s *share) fill(l *listing, first, end int) {
 	}
 }
 
-// findHomes first reads the cells of a run of accounts, so that the cache misses overlap.
+// findHomes reads all the shards, and then all the cells, before it looks at any. So the cache misses overlap.
 func (s *share) findHomes(d *Directory) {
 	if s.byHome = s.byHome[:0]; d.homes == nil {
 		return
 	}
-	var shards [64]shard
-	for run := range slices.Chunk(s.lookups, len(shards)) {
-		for i := range run {
-			run[i].hash = hashAccount(&run[i].account)
-			shards[i] = d.table.shardOf(run[i].hash)
-		}
-		var sum byte
-		for i := range run {
-			if shards[i] != nil {
-				c := &shards[i][shards[i].start(run[i].hash)]
-				sum += c.account[0] + c.home[len(c.home)-1]
-			}
-		}
-		runtime.KeepAlive(sum)
-		for i := range run {
-			if shards[i] == nil {
-				continue
-			}
-			if c := &shards[i][shards[i].probe(&run[i].account, run[i].hash)]; !c.isFree() {
-				s.byHome = append(s.byHome, entry{Home(c.home), run[i].place})
-			}
+	var sum uint64
+	for i := range s.lookups {
+		l := &s.lookups[i]
+		l.hash = hashAccount(&l.account)
+		sum += d.table.shardOf(l.hash).filter[0]
+	}
+	likely := slices.DeleteFunc(s.lookups, func(l lookup) bool { return !d.table.shardOf(l.hash).mayHave(l.hash) })
+	for i := range likely {
+		cells := d.table.shardOf(likely[i].hash).cells
+		c := &cells[cells.start(likely[i].hash)]
+		sum += uint64(c.account[0] + c.home[len(c.home)-1])
+	}
+	runtime.KeepAlive(sum)
+	for i := range likely {
+		l, cells := &likely[i], d.table.shardOf(likely[i].hash).cells
+		if c := &cells[cells.probe(&l.account, l.hash)]; !c.isFree() {
+			s.byHome = append(s.byHome, entry{Home(c.home), l.place})
 		}
 	}
 }
@@ -223,7 +177,7 @@ func (l *listing) listByHome() {
 	l.sortEntries()
 	for i := range l.entries {
 		e := &l.entries[i]
-		if i == 0 || e.home != l.entries[i-1].home {
+		if i == 0 || !same((*chain.Address)(&e.home), (*chain.Address)(&l.entries[i-1].home)) {
 			l.slices, l.starts = append(l.slices, e.home), append(l.starts, uint32(len(l.places)))
 		} else if e.place == l.entries[i-1].place {
 			continue
@@ -285,7 +239,7 @@ func (l *listing) hashShare(n int) []chain.Hash {
 	for i := first; i < end; i++ {
 		b := (*buffer)[:0]
 		for j, place := range l.places[l.starts[i]:l.starts[i+1]] {
-			b = appendListed(b, j == 0, place, l.hasSigner[place], &l.receipts[place])
+			b = appendListed(b, j == 0, place, l.hasSigner[place], &l.ids[place], &l.signers[place])
 		}
 		sums.Sum(&l.digests[i], tagListing, b)
 		*buffer = b

@@ -1,6 +1,7 @@
 package slicing
 
 import (
+	"cmp"
 	"encoding/binary"
 	"hash/maphash"
 	"math/bits"
@@ -15,8 +16,37 @@ type table struct{ groups [fanOut]*[fanOut]shard }
 // fanOut leaves a shard with about 46 accounts when three million have homes.
 const fanOut = 256
 
-// A shard is a hash table with linear probing, and at least one free cell.
-type shard []cell
+// A shard fills one cache line, whose filter turns away 19 in 20 of the accounts that have no home, as payers are.
+type shard struct {
+	filter [5]uint64
+	cells  cells
+}
+
+// cells are a hash table with linear probing, and at least one free cell.
+type cells []cell
+
+// bitsOf returns the word of a filter that stands for a hash, and its bits there.
+func bitsOf(hash uint64) (word int, mask uint64) {
+	return int(hash >> 16 & 0xff * 5 >> 8), 1<<(hash>>24&63) | 1<<(hash>>30&63) | 1<<(hash>>36&63)
+}
+
+func (s *shard) mayHave(hash uint64) bool {
+	word, mask := bitsOf(hash)
+	return s.filter[word]&mask == mask
+}
+
+func newShard(all cells) shard {
+	s := shard{cells: all}
+	for i := range all {
+		if !all[i].isFree() {
+			word, mask := bitsOf(hashAccount(&all[i].account))
+			s.filter[word] |= mask
+		}
+	}
+	return s
+}
+
+var noGroup [fanOut]shard
 
 // A cell is free if its home is zero.
 type cell struct{ account, home chain.Address }
@@ -33,22 +63,19 @@ func hashAccount(a *chain.Address) uint64 {
 	return high ^ low
 }
 
-func (t *table) shardOf(hash uint64) shard {
-	if group := t.groups[uint8(hash)]; group != nil {
-		return group[uint8(hash>>8)]
-	}
-	return nil
+func (t *table) shardOf(hash uint64) *shard {
+	return &cmp.Or(t.groups[uint8(hash)], &noGroup)[uint8(hash>>8)]
 }
 
-func (s shard) start(hash uint64) int { return int(hash >> 32 * uint64(len(s)) >> 32) }
+func (s cells) start(hash uint64) int { return int(hash >> 42 * uint64(len(s)) >> 22) }
 
 // probe returns the index of the account's cell, or else the free one that it would take.
-func (s shard) probe(account *chain.Address, hash uint64) int {
+func (s cells) probe(account *chain.Address, hash uint64) int {
 	for i := s.start(hash); ; i++ {
 		if i == len(s) {
 			i = 0
 		}
-		if c := &s[i]; c.account == *account || c.isFree() {
+		if c := &s[i]; same(&c.account, account) || c.isFree() {
 			return i
 		}
 	}
@@ -56,8 +83,8 @@ func (s shard) probe(account *chain.Address, hash uint64) int {
 
 func (t *table) homeOf(account chain.Address) chain.Address {
 	hash := hashAccount(&account)
-	if s := t.shardOf(hash); s != nil {
-		return s[s.probe(&account, hash)].home
+	if s := t.shardOf(hash); s.mayHave(hash) {
+		return s.cells[s.cells.probe(&account, hash)].home
 	}
 	return chain.Address{}
 }
@@ -82,7 +109,7 @@ func (t *table) with(moves []Move, each SideBySide) *table {
 		}
 		for n, changes := range &byShard {
 			if changes != nil {
-				group[n] = group[n].with(changes)
+				group[n] = newShard(group[n].cells.with(changes))
 			}
 		}
 		next.groups[g] = group
@@ -101,10 +128,10 @@ func eachFilled[T any](buckets *[256][]T, each SideBySide, call func(bucket int)
 	each(len(filled), func(i int) { call(filled[i]) })
 }
 
-func (c *cell) isFree() bool { return c.home == chain.Address{} }
+func (c *cell) isFree() bool { return same(&c.home, new(chain.Address)) }
 
 // with returns a copy with some changes. It is rebuilt, half full, only if it might be over two thirds full, or is under a quarter.
-func (s shard) with(changes []cell) (next shard) {
+func (s cells) with(changes []cell) (next cells) {
 	most := len(changes)
 	for i := range s {
 		if !s[i].isFree() {
@@ -114,7 +141,7 @@ func (s shard) with(changes []cell) (next shard) {
 	if 3*most <= 2*len(s) && 4*most >= len(s) {
 		next = slices.Clone(s)
 	} else {
-		next = make(shard, 2*most)
+		next = make(cells, 2*most)
 		for i := range s {
 			if !s[i].isFree() {
 				next.put(s[i])
@@ -131,10 +158,10 @@ func (s shard) with(changes []cell) (next shard) {
 	return next
 }
 
-func (s shard) put(c cell) { s[s.probe(&c.account, hashAccount(&c.account))] = c }
+func (s cells) put(c cell) { s[s.probe(&c.account, hashAccount(&c.account))] = c }
 
 // remove puts back the cells that follow, since their probes may have passed over this one.
-func (s shard) remove(account *chain.Address) {
+func (s cells) remove(account *chain.Address) {
 	i := s.probe(account, hashAccount(account))
 	if s[i].isFree() {
 		return
@@ -144,4 +171,9 @@ func (s shard) remove(account *chain.Address) {
 		s[i] = cell{}
 		s.put(moved)
 	}
+}
+
+// same is ==, without the call that the compiler makes for twenty bytes.
+func same(a, b *chain.Address) bool {
+	return *(*[16]byte)(a[:]) == *(*[16]byte)(b[:]) && *(*[4]byte)(a[16:]) == *(*[4]byte)(b[16:])
 }

@@ -109,18 +109,18 @@ func (c *Cut) readLeaves(d *chain.Decoder) {
 func (c *Cut) appendListing(b []byte, receipts []uint32, listed []bool) []byte {
 	for n, i := range receipts {
 		r := &c.Receipts[i]
-		b, listed[i] = appendListed(b, n == 0, c.Places[i], r.HasSigner(), r), true
+		b, listed[i] = appendListed(b, n == 0, c.Places[i], r.HasSigner(), &r.ID, &r.Signer), true
 	}
 	return b
 }
 
 // appendListed adds a receipt to a listing. The first brings its id, or else whoever is shown a neighbour's digest could guess its places.
-func appendListed(b []byte, first bool, place uint32, hasSigner bool, r *chain.Receipt) []byte {
+func appendListed(b []byte, first bool, place uint32, hasSigner bool, id *chain.ID, signer *chain.Address) []byte {
 	if first {
-		b = append(b, r.ID[:]...)
+		b = append(b, id[:]...)
 	}
 	if hasSigner {
-		return append(be.AppendUint32(b, 1<<31|place), r.Signer[:]...)
+		return append(be.AppendUint32(b, 1<<31|place), signer[:]...)
 	}
 	return be.AppendUint32(b, place)
 }
