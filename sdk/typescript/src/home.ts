@@ -38,7 +38,7 @@ export async function changeHome(
   const now = await client.time({ signal: options.signal }); // That also tells of a switch.
   if (client.network.committee.protocol < HOMES_SINCE)
     throw new OldProtocolError("there are no homes before version 5 of the protocol");
-  const terms = { chain_id: client.network.chainId, payer: accountOf(key), payee, amount: "0", reference: "" };
+  const terms = { chain_id: client.network.chainId, payer: accountOf(key), payee, amount: "0", reference: "" } as const;
   const expiry = Math.ceil((now + lifetimeFor(key)) / 1000);
   return client.pay(key, { ...terms, expiry, salt: randomSalt(), details: detailsOf(kind) }, options);
 }
