@@ -979,7 +979,7 @@ export class Client {
     }
     if (!Array.isArray(key)) checkPayer(purchase, key);
     encodeTerms(purchase); // A refund's id does not cover all of them.
-    checkPayee(purchase.payee);
+    if (purchase.details?.kind !== setHomeKind.name) checkPayee(purchase.payee); // Leaving a home names nobody.
     if (!purchase.details && BigInt(purchase.amount) === 0n) throw new MalformedError("an amount must be above zero");
     // A copy, because a change between two sends would make a second purchase.
     const wallet = { key, purchase: { ...purchase }, hedge: this.#config.hedge ?? true };
