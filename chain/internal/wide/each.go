@@ -17,46 +17,50 @@ func (v *Verifier) Each(good []bool, all []Signed) []bool {
 	return good
 }
 
-// eight returns the lanes in which 8 × (h A + R - s B) is the identity. It takes h four bits at a time, and s eight.
+// eight returns the lanes in which 8 × (h A + R - s B) is the identity.
 func (v *Verifier) eight(group *[8]Signed) lanes {
 	v.points.resize(16)
 	good := v.decompressor.decompress(group, &v.points, 0, 8)
 	v.hasher.hash(group)
-	var h [8]scalar
+	var h, s [8]scalar
 	for lane := range group {
-		challenge := v.hasher.challenge(lane)
+		challenge, reduced := v.hasher.challenge(lane), false
 		h[lane] = challenge.reduce()
-		if _, reduced := readScalar(group[lane].Signature[32:]); !reduced {
+		if s[lane], reduced = readScalar(group[lane].Signature[32:]); !reduced {
 			good &^= 1 << lane
 		}
 	}
-	v.multiples[0] = identity
-	for i := 1; i < len(v.multiples); i++ {
-		v.multiples[i] = v.multiples[i-1]
-		v.addFrom(&v.points, &v.multiples[i], func(lane int) int { return lane })
-	}
-	bases := minusBaseMultiples()
-	v.sum = identity
-	for bit := 252; bit >= 0; bit -= 4 {
-		kernels.double(&v.sum, 4)
-		for lane := range group {
-			kernels.blendPoint(&v.term, &v.multiples[h[lane][bit/64]>>(bit%64)&15], 1<<lane)
-		}
-		kernels.addPoints(&v.sum, &v.term, &twiceD)
-		if bit%8 == 0 {
-			v.addFrom(bases, &v.sum, func(lane int) int { return int(group[lane].Signature[32+bit/8]) })
-		}
-	}
-	v.addFrom(&v.points, &v.sum, func(lane int) int { return 8 + lane })
+	v.ladder(&kernels.curveKernels, &h, minusBaseMultiples(), &s)
+	v.addFrom(&kernels.curveKernels, &v.points, &v.sum, func(lane int) int { return 8 + lane })
 	return good & v.sum.smallOrder()
 }
 
+// ladder sets each lane of the sum to a times that lane's point of v.points, plus 256^i times the base that byte i of b picks.
+func (v *Verifier) ladder(k *curveKernels, a *[8]scalar, bases *table, b *[8]scalar) {
+	v.multiples[0] = *k.identity
+	for i := 1; i < len(v.multiples); i++ {
+		v.multiples[i] = v.multiples[i-1]
+		v.addFrom(k, &v.points, &v.multiples[i], func(lane int) int { return lane })
+	}
+	v.sum = *k.identity
+	for bit := 252; bit >= 0; bit -= 4 {
+		k.double(&v.sum, 4)
+		for lane := range a {
+			kernels.blendPoint(&v.term, &v.multiples[a[lane][bit/64]>>(bit%64)&15], 1<<lane)
+		}
+		k.addPoints(&v.sum, &v.term)
+		if bit%8 == 0 {
+			v.addFrom(k, bases, &v.sum, func(lane int) int { return int(b[lane][bit/64] >> (bit % 64) & 255) })
+		}
+	}
+}
+
 // addFrom adds one of a table's points to each lane of a sum.
-func (v *Verifier) addFrom(points *table, sum *point, choose func(lane int) int) {
+func (v *Verifier) addFrom(k *curveKernels, points *table, sum *point, choose func(lane int) int) {
 	for lane := range v.picks {
 		v.picks[lane] = points.rowOf(choose(lane))
 	}
-	kernels.addRows(sum, &points.rows[0], &v.picks, 1)
+	k.addRows(sum, &points.rows[0], &v.picks, 1)
 }
 
 // minusBaseMultiples returns -B times each number below 256.

@@ -8,6 +8,7 @@ import (
 
 // An element is eight numbers modulo 2^255 - 19, one in each lane, as five limbs of 51 bits.
 // A limb is at most maxLimb. The kernels rely on that, and TestLimbsStayInBounds proves that they keep to it.
+// p256_field.go gives its other use.
 type element [5][8]uint64
 
 const (

@@ -1,24 +1,42 @@
 package wide
 
-// A kernelSet is the arithmetic for one instruction set. An output may also be an input, and a count must be at least 1.
-type kernelSet struct {
-	name string
-	// fewest is the smallest batch that it checks sooner than the library does.
-	fewest int
+// curveKernels is the arithmetic of one curve and its field. An output may also be an input, and a count must be at least 1.
+type curveKernels struct {
+	identity *point
 
 	multiply, add, subtract func(out, a, b *element)
 	// squarePair squares both elements n times.
 	squarePair func(out, a *pair, n int)
+
+	// addRows adds to each lane the n rows that picks names for it.
+	addRows   func(p *point, rows *row, picks *[8]uint32, n int)
+	addPoints func(p, q *point)
+	double    func(p *point, n int)
+}
+
+// step sets out to a^(2^n) × by, and spoils spare.
+func (k *curveKernels) step(out, a *pair, n int, by, spare *pair) {
+	k.squarePair(spare, a, n)
+	k.multiply(&out[0], &spare[0], &by[0])
+	k.multiply(&out[1], &spare[1], &by[1])
+}
+
+// A kernelSet is the arithmetic for one instruction set.
+type kernelSet struct {
+	name string
+	// fewest is the smallest batch of Ed25519 signatures that it checks sooner than the library does.
+	fewest int
+
+	// The embedded ones are Ed25519's, and so is canonical.
+	curveKernels
+	p256 curveKernels
+
 	// canonical gives each lane its value below the prime, in limbs of 51 bits.
 	canonical func(out, a *element)
 	// These copy the lanes whose bits are set in mask.
 	blendElement func(out, a *element, mask int)
 	blendPoint   func(out, a *point, mask int)
 
-	// addRows adds to each lane the n rows that picks names for it.
-	addRows   func(p *point, rows *row, picks *[8]uint32, n int)
-	addPoints func(p, q *point, twiceD *element)
-	double    func(p *point, n int)
 	// storeRows writes the lanes of three elements to every second row.
 	storeRows func(first *row, a, b, c *element)
 

@@ -44,11 +44,11 @@ func fieldKernels(t *testing.T) map[string]string {
 // no difference is negative, that no multiplier is given more bits than it reads, and that every output is within maxLimb again.
 func TestLimbsStayInBounds(t *testing.T) {
 	kernels := fieldKernels(t)
-	if len(kernels) != 20 {
+	if len(kernels) != 34 {
 		t.Errorf("found %d kernels", len(kernels))
 	}
 	for name, body := range kernels {
-		if err := checkBounds(body); err != nil {
+		if err := checkBounds(name, body); err != nil {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
@@ -64,9 +64,14 @@ func TestTheCheckOfBoundsFindsMutants(t *testing.T) {
 		{"addIFMA", `\tVPBROADCASTQ AX, Z31\n`, "", "no value"},
 		{"addRowsAVX2", `\$0x13,`, "$$0x17,", "32 bits"},
 		{"subtractAVX2", `\$0x3fffffe,`, "$$0x1ffffff,", "negative"},
+		{"addRowsP256IFMA", `\tVPANDQ.BCST all0xffffffffffff<>.*\n`, "", "negative"},
+		{"multiplyP256IFMA", `\tVPANDQ.BCST .*, Z2, Z2\n`, "", "above maxLimb"},
+		{"subtractP256IFMA", `VPBROADCASTQ all0x(.*).<>`, "VPBROADCASTQ all0x$1<>", "negative"},
+		{"doubleP256AVX2", `\tVPAND Y14, Y3, Y12\n`, "\tVMOVDQU Y3, Y12\n", "32 bits"},
+		{"addP256AVX2", `\tVPAND all0x3fffff<>.*\n`, "", "above maxLimb"},
 	} {
 		body := regexp.MustCompile(mutant.pattern).ReplaceAllString(fieldKernels(t)[mutant.kernel], mutant.replacement)
-		if err := checkBounds(body); err == nil || !strings.Contains(err.Error(), mutant.want) {
+		if err := checkBounds(mutant.kernel, body); err == nil || !strings.Contains(err.Error(), mutant.want) {
 			t.Errorf("%v: got %v", mutant, err)
 		}
 	}
@@ -79,17 +84,33 @@ type interval struct{ low, high uint64 }
 type machine struct {
 	values map[string]interval
 	loops  map[string]loop
-	err    error
+	// largest returns the most that a limb in the caller's memory may be.
+	largest func(operand string) uint64
+	// addsUpperHalves is for P-256, whose generator writes the two halves of each product together.
+	addsUpperHalves bool
+	err             error
 }
 
 // A loop notes the values that it reads before it has written them.
 type loop struct{ unwritten, inputs map[string]interval }
 
-func checkBounds(body string) error {
-	m := machine{values: map[string]interval{}, loops: map[string]loop{}}
+// largestP256Limb goes by the place in an element. The limbs of a row are not told apart, so each may be full.
+func largestP256Limb(operand string) uint64 {
+	offset, base, _ := strings.Cut(operand, "(")
+	if at, _ := strconv.Atoi(offset); at/64%5 == 4 && !strings.Contains(base, "(") {
+		return maxP256Top
+	}
+	return p256LimbMask
+}
+
+func checkBounds(kernel, body string) error {
+	m := machine{values: map[string]interval{}, loops: map[string]loop{}, largest: func(string) uint64 { return maxLimb }}
+	if strings.Contains(kernel, "P256") {
+		m.largest, m.addsUpperHalves = largestP256Limb, true
+	}
 	for line := range strings.Lines(body) {
 		name, operands, _ := strings.Cut(strings.TrimSpace(line), " ")
-		if m.step(name, strings.Split(operands, ", ")); m.err != nil {
+		if m.step(strings.TrimSuffix(name, ".BCST"), strings.Split(operands, ", ")); m.err != nil {
 			return fmt.Errorf("%s %s: %w", name, operands, m.err)
 		}
 	}
@@ -107,13 +128,13 @@ func isCallers(operand string) bool {
 }
 
 func (m *machine) read(operand string) interval {
-	if literal, ok := strings.CutPrefix(operand, "$"); ok {
-		v, err := strconv.ParseUint(literal, 0, 64)
+	if strings.HasPrefix(operand, "$") || strings.HasSuffix(operand, "<>(SB)") { // A constant is named for its value.
+		v, err := strconv.ParseUint(strings.Trim(strings.TrimSuffix(operand, "<>(SB)")[strings.IndexAny(operand, "$0"):], "$"), 0, 64)
 		m.require(err == nil, "bad number")
 		return interval{v, v}
 	}
 	if isCallers(operand) {
-		return interval{0, maxLimb}
+		return interval{0, m.largest(operand)}
 	}
 	v, ok := m.values[operand]
 	m.require(ok, operand+" has no value")
@@ -155,7 +176,7 @@ func (m *machine) step(name string, operands []string) {
 	case "VPUNPCKLQDQ", "VPUNPCKHQDQ", "VSHUFI64X2", "VPERM2I128":
 		a, b := in(len(operands)-3), in(len(operands)-2)
 		out = interval{min(a.low, b.low), max(a.high, b.high)}
-	case "VPXORQ":
+	case "VPXORQ", "VPXOR":
 		m.require(operands[0] == operands[1], "not a clearing")
 	case "VPANDQ", "VPAND":
 		out.high = min(in(0).high, in(1).high)
@@ -180,7 +201,7 @@ func (m *machine) step(name string, operands []string) {
 		m.require(false, "unknown instruction")
 	}
 	if isCallers(target) {
-		m.require(out.high <= maxLimb, "an output may be above maxLimb")
+		m.require(out.high <= m.largest(target), "an output may be above maxLimb")
 	} else {
 		m.values[target] = out
 		for _, l := range m.loops {
@@ -199,6 +220,6 @@ func (m *machine) halfProduct(a, b interval, upper bool) interval {
 	case top == 0:
 		return interval{0, low}
 	}
-	m.require(a.low != a.high, "a constant's product has an upper half, which no kernel adds")
+	m.require(a.low != a.high || m.addsUpperHalves, "a constant's product has an upper half, which no kernel adds")
 	return interval{0, 1<<52 - 1}
 }

@@ -36,6 +36,17 @@ func (d signedDigits) plus(s scalar) signedDigits {
 	return d
 }
 
+// plusModulo is plus for a scalar of 256 bits. It takes the order away if the digits below 2^256 could not hold the scalar.
+func (d signedDigits) plusModulo(s scalar, order *scalar) signedDigits {
+	sum := d.plus(s)
+	if sum[4] != d[4] { // Then s + offset - order is positive, and below the offset.
+		s, _ = scalar(sum[:4]).minus(order)
+		copy(d[:], s[:])
+		return d
+	}
+	return sum
+}
+
 // pippenger sums multiples of many points by Pippenger's method, with one digit's place in each lane.
 //
 // A lane adds its points to one running sum, by falling size of their digit. Σ digit × point is then the total of what the running
@@ -57,24 +68,24 @@ const (
 )
 
 // sum sets out to Σ scalar × point. The scalars from firstWeight on are weights, whose high digits are skipped.
-func (p *pippenger) sum(out *point, points *table, scalars []signedDigits, firstWeight, width int) {
-	p.total = identity
+func (p *pippenger) sum(k *curveKernels, out *point, points *table, scalars []signedDigits, firstWeight, width int) {
+	p.total = *k.identity
 	for bit := 255 / (8 * width) * 8 * width; bit >= 0; bit -= 8 * width {
 		if bit < weightBits+2 {
 			p.sort(points, scalars, bit, width)
 		} else {
 			p.sort(points, scalars[:firstWeight], bit, width)
 		}
-		p.addPicks(points, 1<<(width-1))
+		p.addPicks(k, points, 1<<(width-1))
 		if bit > 0 {
-			kernels.double(&p.total, 8*width)
+			k.double(&p.total, 8*width)
 		}
 	}
-	*out, p.running = p.total, identity
+	*out, p.running = p.total, *k.identity
 	for lane := resultLane - 1; lane >= 0; lane-- {
 		p.running.copyLane(resultLane, &p.total, lane)
-		kernels.double(out, width)
-		kernels.addPoints(out, &p.running, &twiceD)
+		k.double(out, width)
+		k.addPoints(out, &p.running)
 	}
 }
 
@@ -119,13 +130,13 @@ func (p *pippenger) sort(points *table, scalars []signedDigits, bit, width int) 
 }
 
 // addPicks adds Σ digit × point to each lane of the total.
-func (p *pippenger) addPicks(points *table, largest int) {
+func (p *pippenger) addPicks(k *curveKernels, points *table, largest int) {
 	var sizes [8]uint8
 	for lane := range sizes {
 		sizes[lane] = uint8(largest)
 		p.ends[0][lane] = math.MaxUint32 // what a lane adds from its first digit of zero on is never read
 	}
-	p.running = identity
+	p.running = *k.identity
 	for done := uint32(0); ; {
 		next := uint32(math.MaxUint32)
 		for lane := range sizes {
@@ -137,10 +148,10 @@ func (p *pippenger) addPicks(points *table, largest int) {
 		if next == math.MaxUint32 {
 			break
 		}
-		kernels.addRows(&p.running, &points.rows[0], &p.picks[done:next][0], int(next-done))
+		k.addRows(&p.running, &points.rows[0], &p.picks[done:next][0], int(next-done))
 		done = next
 	}
 	for size := 1; size <= largest; size++ {
-		kernels.addPoints(&p.total, &p.after[size], &twiceD)
+		k.addPoints(&p.total, &p.after[size])
 	}
 }

@@ -1,6 +1,6 @@
 package wide
 
-// A point is eight points of the curve, one in each lane, in extended coordinates.
+// A point is eight points of the curve, one in each lane, in extended coordinates. One of P-256 is projective, and has no use for t.
 type point struct{ x, y, z, t element }
 
 var identity = point{zero, one, one, zero}
@@ -32,7 +32,7 @@ func (p *point) smallOrder() lanes {
 	return p.x.zeros() & p.y.zeros() &^ p.z.zeros()
 }
 
-// A row is one affine point, as the limbs of y+x, y-x and 2dxy, so that any lane can pick it.
+// A row is one affine point, as the limbs of y+x, y-x and 2dxy, or for P-256 of x and y, so that any lane can pick it.
 type row [16]uint64
 
 // A table has two rows for each point: the point and its negative, in either order.

@@ -111,8 +111,8 @@ func TestDecompressionAgreesWithBigIntegers(t *testing.T) {
 		}
 		for name := range eachKernelSet {
 			points, sum := v.decompressor.decompress(&group, &v.points, 0, 8), identity
-			v.addFrom(&v.points, &sum, func(lane int) int { return lane })
-			v.addFrom(&v.points, &sum, func(lane int) int { return 8 + lane })
+			v.addFrom(&kernels.curveKernels, &v.points, &sum, func(lane int) int { return lane })
+			v.addFrom(&kernels.curveKernels, &v.points, &sum, func(lane int) int { return 8 + lane })
 			for lane, s := range group {
 				key, keyIsPoint := decode(s.Key)
 				r, rIsPoint := decode(*s.r())
@@ -153,8 +153,8 @@ func TestPointsWithLimbsAtTheirBounds(t *testing.T) {
 		for name := range eachKernelSet {
 			doubled, added, less := extended(a, random), extended(a, random), extended(a, random)
 			kernels.double(&doubled, 1)
-			kernels.addPoints(&added, new(extended(base, random)), &twiceD)
-			new(Verifier).addFrom(minusBaseMultiples(), &less, func(int) int { return 1 })
+			kernels.addPoints(&added, new(extended(base, random)))
+			new(Verifier).addFrom(&kernels.curveKernels, minusBaseMultiples(), &less, func(int) int { return 1 })
 			for got, want := range map[*point]affine{&doubled: a.plus(a), &added: a.plus(base), &less: a.plus(base.negated())} {
 				for lane := range 8 {
 					if !got.affine(lane).equals(want) || over(got.t.value(lane), got.z.value(lane)).Cmp(times(want.x, want.y)) != 0 {
@@ -186,7 +186,7 @@ func TestSumsOfScalarsWithExtremeDigits(t *testing.T) {
 		}
 		want := base.negated().times(total)
 		for name := range eachKernelSet {
-			if v.pippenger.sum(&v.sum, minusBaseMultiples(), scalars, firstWeight, width); !v.sum.affine(resultLane).equals(want) {
+			if v.pippenger.sum(&kernels.curveKernels, &v.sum, minusBaseMultiples(), scalars, firstWeight, width); !v.sum.affine(resultLane).equals(want) {
 				t.Fatalf("%s has a wrong sum of %x in digits of %d bits", name, scalars, width)
 			}
 		}

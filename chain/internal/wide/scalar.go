@@ -7,7 +7,7 @@ import (
 	"math/rand/v2"
 )
 
-// A scalar multiplies a point. Its words are little-endian. It is below 2^254, but need not be below the group's order.
+// A scalar multiplies a point. Its words are little-endian. For Ed25519 it is below 2^254, but need not be below the group's order.
 type scalar [4]uint64
 
 // order is that of the base point: 2^252, plus a number of 125 bits.
@@ -15,12 +15,24 @@ var order = scalar{0x5812631a5cf5d3ed, 0x14def9dea2f79cd6, 0, 1 << 60}
 
 // readScalar reads 32 bytes, and reports whether they are below the order.
 func readScalar(b []byte) (s scalar, reduced bool) {
-	var borrow uint64
 	for i := range s {
 		s[i] = le.Uint64(b[8*i:])
-		_, borrow = bits.Sub64(s[i], order[i], borrow)
 	}
-	return s, borrow == 1
+	return s, s.below(&order)
+}
+
+// minus returns s - t modulo 2^256, and 1 if that has borrowed.
+func (s scalar) minus(t *scalar) (_ scalar, borrow uint64) {
+	s[0], borrow = bits.Sub64(s[0], t[0], 0)
+	s[1], borrow = bits.Sub64(s[1], t[1], borrow)
+	s[2], borrow = bits.Sub64(s[2], t[2], borrow)
+	s[3], borrow = bits.Sub64(s[3], t[3], borrow)
+	return s, borrow
+}
+
+func (s scalar) below(t *scalar) bool {
+	_, borrow := s.minus(t)
+	return borrow == 1
 }
 
 // An unreduced number has room for a 512-bit hash times a weight.
@@ -29,18 +41,23 @@ type unreduced [10]uint64
 // addProduct adds a × b. The sum must fit.
 func (x *unreduced) addProduct(a, b []uint64) {
 	for j, factor := range b {
-		var carry uint64
-		words := x[j:][:len(a)]
-		for i, word := range a {
-			high, low := bits.Mul64(word, factor)
-			low, c := bits.Add64(low, words[i], 0)
-			high, _ = bits.Add64(high, 0, c)
-			words[i], c = bits.Add64(low, carry, 0)
-			carry, _ = bits.Add64(high, 0, c)
-		}
-		for i := j + len(a); carry != 0; i++ {
-			x[i], carry = bits.Add64(x[i], carry, 0)
-		}
+		x.addProductAt(j, a, factor)
+	}
+}
+
+// addProductAt adds a × factor, from word j on.
+func (x *unreduced) addProductAt(j int, a []uint64, factor uint64) {
+	var carry uint64
+	words := x[j:][:len(a)]
+	for i, word := range a {
+		high, low := bits.Mul64(word, factor)
+		low, c := bits.Add64(low, words[i], 0)
+		high, _ = bits.Add64(high, 0, c)
+		words[i], c = bits.Add64(low, carry, 0)
+		carry, _ = bits.Add64(high, 0, c)
+	}
+	for i := j + len(a); carry != 0; i++ {
+		x[i], carry = bits.Add64(x[i], carry, 0)
 	}
 }
 
