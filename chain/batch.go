@@ -12,7 +12,9 @@ import (
 // A Batch checks many signatures at once, for a fraction of the cost. The zero value is empty.
 type Batch struct {
 	signatures []wide.Signed
-	items      []batchItem
+	// These are P-256's.
+	hinted, unhinted p256List
+	items            []batchItem
 	// spoiled says that a signature of the open item was checked alone, and is bad.
 	spoiled bool
 }
@@ -36,12 +38,13 @@ func (b *Batch) EndItem() {
 }
 
 // Len returns the number of signatures added.
-func (b *Batch) Len() int { return len(b.signatures) }
+func (b *Batch) Len() int { return len(b.signatures) + len(b.hinted.items) + len(b.unhinted.items) }
 
 // Verify reports whether all the signatures are good, and empties the batch.
 func (b *Batch) Verify() bool {
 	defer b.reset()
 	b.EndItem()
+	b.checkP256()
 	return !slices.ContainsFunc(b.items, func(item batchItem) bool { return item.spoiled }) && allGood(b.signatures)
 }
 
@@ -49,6 +52,11 @@ func (b *Batch) Verify() bool {
 // Forgeries make it check every signature once more, however many they are.
 func (b *Batch) VerifyItems() []bool {
 	defer b.reset()
+	return b.verdicts()
+}
+
+func (b *Batch) verdicts() []bool {
+	b.checkP256()
 	var verdicts []bool
 	if !allGood(b.signatures) {
 		verdicts = whichAreGood(b.signatures)
@@ -60,7 +68,9 @@ func (b *Batch) VerifyItems() []bool {
 	return good
 }
 
-func (b *Batch) reset() { *b = Batch{signatures: b.signatures[:0], items: b.items[:0]} }
+func (b *Batch) reset() {
+	*b = Batch{signatures: b.signatures[:0], hinted: b.hinted.emptied(), unhinted: b.unhinted.emptied(), items: b.items[:0]}
+}
 
 var (
 	wideVerifiers    = sync.Pool{New: func() any { return new(wide.Verifier) }}

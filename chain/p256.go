@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"bytes"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/sha256"
@@ -29,7 +30,7 @@ func (k P256Key) Verify(message []byte, signature P256Signature) bool {
 	r, s := new(big.Int).SetBytes(signature[:32]), new(big.Int).SetBytes(signature[32:])
 	key, err := ecdsa.ParseUncompressedPublicKey(elliptic.P256(), k[:])
 	hash := sha256.Sum256(message)
-	return err == nil && s.Cmp(p256HalfOrder) <= 0 && ecdsa.Verify(key, hash[:], r, s)
+	return err == nil && signature.isLow() && ecdsa.Verify(key, hash[:], r, s)
 }
 
 // MarshalText implements encoding.TextMarshaler.
@@ -52,7 +53,10 @@ type P256Signature [64]byte
 var (
 	p256Order     = elliptic.P256().Params().N
 	p256HalfOrder = new(big.Int).Rsh(p256Order, 1)
+	p256HighestS  = p256HalfOrder.Bytes()
 )
+
+func (s *P256Signature) isLow() bool { return bytes.Compare(s[32:], p256HighestS) <= 0 }
 
 // ParseP256Signature reads a signature in ASN.1 DER, as chips and authenticators give it, and lowers its s.
 func ParseP256Signature(der []byte) (signature P256Signature, err error) {

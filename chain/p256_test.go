@@ -211,20 +211,3 @@ func FuzzAssertion(f *testing.F) {
 }
 
 // BenchmarkSchemes times reading and checking one payment, in batches of 512.
-func BenchmarkSchemes(b *testing.B) {
-	chip := must(secureChip.sign(Hash{1}, sampleP256Key.Address()))
-	for name, p := range map[string]Payment{
-		"ed25519": chip.Sign(Hash{1}, 0, 0, sampleSendKey), "p256": chip, "webauthn": must(usualPasskey.sign(Hash{1}, chip.Payer)),
-	} {
-		b.Run(name, func(b *testing.B) {
-			var batch Batch
-			encoded := p.Append(nil)
-			for b.Loop() {
-				if must(Decode[Payment](encoded)).AddTo(&batch); batch.Len() == 512 && !batch.Verify() {
-					b.Fatal("it does not verify")
-				}
-			}
-			b.ReportMetric(float64(len(encoded)), "bytes")
-		})
-	}
-}

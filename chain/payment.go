@@ -1,9 +1,13 @@
 package chain
 
+import "kestrel/chain/internal/wide"
+
 // A Payment is a purchase signed by its payer for one validator's lane.
 type Payment struct {
 	Chain Hash
 	Lane  Validator
+	// hint is no part of the payment: see [Batch.VerifyPayments].
+	hint wide.Hint
 	// Nonce only has to be unique for this payer and lane until the expiry.
 	Nonce uint64
 	Purchase
@@ -58,9 +62,9 @@ func (p *Payment) AddTo(batch *Batch) {
 	switch scheme := p.Scheme(); {
 	case scheme == &ed25519Scheme:
 		batch.Add(p.Key, p.Digest(), p.Signature)
-	case scheme.endorsed != nil:
+	case scheme.endorsed:
 		batch.Add(p.Key, p.Digest(), p.Signature)
-		batch.addVerdict(scheme.endorsed(*p))
+		p.addEndorsementTo(batch)
 	case scheme.Slow:
 		batch.addVerdict(scheme.verify(*p))
 	default:

@@ -97,6 +97,8 @@ type Rules struct {
 	KnowsAnchors bool
 	// KnowsStalls says the same of the share of its time that the peer loses.
 	KnowsStalls bool
+	// KnowsHints says that a build with this version can read hints after a sub-block. It is no rule of the chain.
+	KnowsHints bool
 }
 
 // rules holds every version's rules. Each is the one before it, with what it changes.
@@ -169,6 +171,7 @@ func version5(r *Rules) {
 	r.Slices = true
 	r.KnowsAnchors = true
 	r.KnowsStalls = true
+	r.KnowsHints = true
 }
 
 // Rules returns the rules of a version. A later version than this code implements gets

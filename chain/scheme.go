@@ -23,8 +23,8 @@ type Scheme struct {
 	signatures func(p Payment) (digest Hash, _ []Approval)
 	// cost is how many Ed25519 signatures admission counts the payment as, if not one.
 	cost func(p Payment) int
-	// endorsed, if set, checks all but Payment.Signature, which can then join a batch.
-	endorsed func(p Payment) bool
+	// endorsed says that the credential is an [Endorsement] of Payment.Key.
+	endorsed bool
 }
 
 // The functions take payments by value because a pointer that is passed to one would move its payment to the heap.

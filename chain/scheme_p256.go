@@ -2,6 +2,8 @@ package chain
 
 import (
 	"slices"
+
+	"kestrel/chain/internal/wide"
 )
 
 // A P-256 key may ask its user for each signature, but a purchase may be sent through several lanes, and each send is signed.
@@ -19,15 +21,20 @@ const (
 
 	// MaxP256PaymentSize is [MaxPaymentSize] for a P-256 key without WebAuthn.
 	MaxP256PaymentSize = MaxPaymentSize + len(P256Key{}) + len(P256Signature{})
-	// p256Cost is measured by BenchmarkSchemes.
-	p256Cost = 20
+	// These count the send key's signature too, and are measured by BenchmarkSchemes.
+	p256Cost, hintedP256Cost = 5, 3
 )
 
 func endorsedScheme(code uint8, envelopeSize int) Scheme {
 	return Scheme{
 		code: code, maxSize: MaxP256PaymentSize + envelopeSize,
-		allowed:    func(rules Rules) bool { return rules.P256 },
-		cost:       func(Payment) int { return p256Cost },
+		allowed: func(rules Rules) bool { return rules.P256 },
+		cost: func(p Payment) int {
+			if p.hint != wide.NoHint {
+				return hintedP256Cost
+			}
+			return p256Cost
+		},
 		appendBody: func(b []byte, p Payment) []byte { return ed25519Scheme.appendBody(append(b, p.credential[1:]...), p) },
 		readBody: func(d *Decoder, p *Payment) {
 			endorsement := readEndorsement(d, code)
@@ -35,13 +42,18 @@ func endorsedScheme(code uint8, envelopeSize int) Scheme {
 			p.credential = endorsement.credential()
 			p.identify(endorsement.Key.Address())
 		},
-		verify:   func(p Payment) bool { return isEndorsed(p) && ed25519Scheme.verify(p) },
-		endorsed: isEndorsed,
+		verify:   func(p Payment) bool { return p.endorsement().verify(p.Challenge(p.Key)) && ed25519Scheme.verify(p) },
+		endorsed: true,
 	}
 }
 
-func isEndorsed(p Payment) bool {
-	return readEndorsement(NewDecoder([]byte(p.credential[1:])), p.credential[0]).verify(p.Challenge(p.Key))
+func (p *Payment) endorsement() Endorsement {
+	return readEndorsement(NewDecoder([]byte(p.credential[1:])), p.credential[0])
+}
+
+func (p *Payment) addEndorsementTo(batch *Batch) {
+	e, challenge := p.endorsement(), p.Challenge(p.Key)
+	batch.addP256(&e.Key, e.message(&challenge), &e.Signature, p.hint)
 }
 
 // Challenge returns what a P-256 key signs to let a send key send the purchase, through any lane.
@@ -88,10 +100,15 @@ func (e Endorsement) credential() string {
 }
 
 func (e Endorsement) verify(challenge Hash) bool {
+	return e.Key.Verify(e.message(&challenge), e.Signature)
+}
+
+// message returns what the key signs.
+func (e Endorsement) message(challenge *Hash) []byte {
 	if e.envelope != nil {
-		return e.Key.Verify(e.envelope.message(challenge), e.Signature)
+		return e.envelope.message(*challenge)
 	}
-	return e.Key.Verify(challenge[:], e.Signature)
+	return challenge[:]
 }
 
 func readEndorsement(d *Decoder, code uint8) (e Endorsement) {

@@ -44,7 +44,7 @@ func (d *door) verify(batch *chain.Batch, callers []admission.Caller) {
 	}
 	signed := callers[:0]
 	for i, good := range lane.VerifyPayments(batch, payments) {
-		if good {
+		if callers[i].Payment = payments[i]; good {
 			signed = append(signed, callers[i])
 		} else {
 			d.Answer(callers[i], admission.Answer{Refusal: api.Refusef(api.CodeBadSignature, "the payer did not sign this payment")})

@@ -70,12 +70,9 @@ func HoldsForgery(sub *chain.SubBlock) bool {
 }
 
 // VerifyPayments checks payers' signatures in one batch, and reports each in order.
+// It replaces some payments with copies that have hints, which are the ones to admit.
 func VerifyPayments(batch *chain.Batch, payments []*chain.Payment) []bool {
-	for _, p := range payments {
-		p.AddTo(batch)
-		batch.EndItem()
-	}
-	return batch.VerifyItems()
+	return batch.VerifyPayments(payments)
 }
 
 // A Preparer does the work on payments that does not depend on their place in the chain.

@@ -144,6 +144,9 @@ func (x *exchange) request(needs []spread.Need, last uint64, proposing bool) {
 // push sends one of our sub-blocks to the validators that have a role. It returns the longest detour that a relay will add.
 func (x *exchange) push(sub *chain.SubBlock, roles []spread.Role, budget spread.Budget) (detour time.Duration) {
 	plain := encodeStamped(sub.Encoded(), x.Now)
+	if x.Network.Protocol.Rules().KnowsHints {
+		plain = sub.AppendHints(plain)
+	}
 	for _, route := range x.router.Routes(x.Now, roles, budget) {
 		message := plain
 		if len(route.Onward) > 0 {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/protocol/lane"
 	"kestrel/internal/protocol/spread"
 	"kestrel/internal/protocol/wire"
 )
@@ -23,19 +24,18 @@ func (s *Stamp) Read(d *chain.Decoder) { s.sentAt = wire.ReadMicros(d) }
 func EncodeSubBlock(sub *chain.SubBlock) []byte { return encodeStamped(sub.Append(nil), 0) }
 
 func encodeStamped(sub []byte, sentAt time.Duration) []byte {
-	b := append(make([]byte, 0, 16+len(sub)), wire.KindSubBlock)
+	b := append(make([]byte, 0, 16+len(sub)+lane.LargestCut), wire.KindSubBlock)
 	return append(wire.AppendVarints(b, wire.Micros(sentAt)), sub...)
 }
 
-// DecodeSubBlock returns a sub-block, and its stamp if it has one.
+// DecodeSubBlock returns a sub-block with any hints, and its stamp if it has one.
 func DecodeSubBlock(network *chain.Network, d *chain.Decoder) (*Stamp, *chain.SubBlock, error) {
 	var s Stamp
 	s.Read(d)
-	data := d.Rest()
-	if err := d.Finish(); err != nil {
-		return nil, nil, err
-	}
-	sub, err := chain.Decode[chain.SubBlock](data)
+	sub := new(chain.SubBlock)
+	sub.Read(d)
+	sub.ReadHints(d)
+	err := d.Finish()
 	if err == nil {
 		_, err = network.OwnerOf(sub)
 	}
