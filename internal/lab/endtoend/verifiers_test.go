@@ -21,6 +21,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/client"
+	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/state/keyfile"
 )
 
@@ -84,18 +85,24 @@ func TestValidatorsWithDifferentVerifiersAgree(t *testing.T) {
 		})
 	}
 
+	_, card := chaintest.Card()
+	direct.send(client.Order{Payer: funder.Account(), Payee: card.Address(), Amount: 10 * chain.Unit}, 0, false, func(p *chain.Payment) {
+		p.SetSignature(funder.Public(), funder.Sign(p.Digest()))
+	})
+
 	load := n.startLoad(n.previous, 4*time.Second, "--genesis", "genesis")
 	n.awaitProgress(0)
 	for turn := range rounds * len(founders) {
 		var sends sync.WaitGroup
 		for i := range burst {
 			sends.Go(func() { direct.sendOdd(turn%len(founders), i) })
+			sends.Go(func() { direct.sendCard(turn%len(founders), i) })
 		}
 		sends.Wait()
 	}
 	record := n.finishLoad(load)
 
-	total := chain.Amount(rounds * len(founders) * (burst - burst/forgedEvery))
+	total := chain.Amount(2 * rounds * len(founders) * (burst - burst/forgedEvery))
 	// The load's history lacks the sends that this test made itself, and nothing else may be wrong with it.
 	report, _ := n.run(program, "check", record)
 	if counts := regexp.MustCompile(`(?s)nobody sent \(×(\d+)\).*\n(\d+) violations`).FindStringSubmatch(report); counts == nil ||
@@ -127,6 +134,19 @@ func (d *directSender) sendOdd(lane, number int) {
 	d.send(client.Order{Payer: key.public.Address(), Payee: oddShop, Amount: 1}, lane, forged, func(p *chain.Payment) {
 		if p.SetSignature(key.public, key.sign(p.Digest())); forged {
 			forge(&p.Signature, number%2 == 0)
+		}
+	})
+}
+
+// sendCard is like sendOdd, for a P-256 key. In a forgery only the card's signature is bad.
+func (d *directSender) sendCard(lane, number int) {
+	secret, card := chaintest.Card()
+	forged, sendKey := number%forgedEvery == 0, chain.NewKey([32]byte{byte(number)})
+	d.send(client.Order{Payer: card.Address(), Payee: oddShop, Amount: 1}, lane, forged, func(p *chain.Payment) {
+		if forged {
+			p.Endorse(chain.Endorsement{Key: card, Signature: chain.P256Signature{31: byte(number), 63: 1}}, sendKey)
+		} else {
+			chaintest.Endorse(p, secret, sendKey)
 		}
 	})
 }
