@@ -114,6 +114,11 @@ func TestOnlyTheLowerSIsValid(t *testing.T) {
 	if must(ParseP256Signature(must(asn1.Marshal(struct{ R, S *big.Int }{r, s})))) != low {
 		t.Error("a chip's high s is not lowered")
 	}
+	p256HalfOrder.FillBytes(low[32:])
+	new(big.Int).Sub(p256Order, p256HalfOrder).FillBytes(high[32:])
+	if !low.isLow() || high.isLow() {
+		t.Error("the line is not between the two middle values")
+	}
 }
 
 func TestAnEndorsementServesOnePurchaseAndOneSendKey(t *testing.T) {

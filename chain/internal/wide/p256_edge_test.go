@@ -287,3 +287,18 @@ func FuzzP256AgreesWithTheLibrary(f *testing.F) {
 		agreeP256(t, v, s, int(others%24), int(others%24)/2)
 	})
 }
+
+// The formulas for sums promise nothing of a point that is not on the curve, so none may reach them.
+func TestABatchRefusesAnRThatIsNoPointsXAtOnce(t *testing.T) {
+	v := new(Verifier)
+	v.points.resize(32)
+	for name := range eachKernelSet {
+		for r := range int64(32) {
+			all := slices.Clone(honestP256()[:16])
+			small(r + 1).FillBytes(all[r%16].Signature[:32])
+			if isX := pointFrom(small(r+1), 1).x.Int64() == r+1; v.p256.loadSixteen(all, 0, &v.points, 16) != isX {
+				t.Errorf("%s is wrong about %d, which is an x: %v", name, r+1, isX)
+			}
+		}
+	}
+}

@@ -128,6 +128,32 @@ func TestOneFlippedBitSpoilsAP256BatchOfAnySize(t *testing.T) {
 	}
 }
 
+// BenchmarkP256Kernels is for comparing each kernel with its count of instructions.
+func BenchmarkP256Kernels(b *testing.B) {
+	v, picks := new(Verifier), make([][8]uint32, 100)
+	for name := range eachKernelSet {
+		k := &kernels.p256
+		v.sum, v.term = infinity, infinity
+		for kernel, hundred := range map[string]func(){
+			"addRows":    func() { k.addRows(&v.sum, &baseMultiples().rows[0], &picks[0], 100) },
+			"double":     func() { k.double(&v.sum, 100) },
+			"squarePair": func() { k.squarePair(&v.p256.base, &v.p256.base, 100) },
+			"addPoints": func() {
+				for range 100 {
+					k.addPoints(&v.sum, &v.term)
+				}
+			},
+		} {
+			b.Run(name+"/"+kernel, func(b *testing.B) {
+				for b.Loop() {
+					hundred()
+				}
+				b.ReportMetric(float64(b.Elapsed())/float64(100*b.N), "ns/step")
+			})
+		}
+	}
+}
+
 func BenchmarkP256(b *testing.B) {
 	all, v := slices.Clone(honestP256()), new(Verifier)
 	measure := func(name string, n int, check func(some []P256Signed) bool) {
