@@ -24,9 +24,9 @@ func (v *Verifier) eight(group *[8]Signed) lanes {
 	v.hasher.hash(group)
 	var h, s [8]scalar
 	for lane := range group {
-		challenge, reduced := v.hasher.challenge(lane), false
-		h[lane] = challenge.reduce()
-		if s[lane], reduced = readScalar(group[lane].Signature[32:]); !reduced {
+		challenge := v.hasher.challenge(lane)
+		read, reduced := readScalar(group[lane].Signature[32:])
+		if h[lane], s[lane] = challenge.reduce(), read; !reduced {
 			good &^= 1 << lane
 		}
 	}
