@@ -29,15 +29,41 @@ func TestTheAssemblyIsCurrent(t *testing.T) {
 
 // fieldKernels returns the instructions of each kernel that works on limbs.
 func fieldKernels(t *testing.T) map[string]string {
-	kernels := map[string]string{}
-	for _, text := range strings.Split(assembly(t), "\nTEXT ·")[1:] {
+	kernels, all := map[string]string{}, assembly(t)
+	for _, text := range strings.Split(all, "\nTEXT ·")[1:] {
 		name, _, _ := strings.Cut(text, "(")
 		_, body, _ := strings.Cut(text, "\n")
 		if body, _, _ = strings.Cut(body, "\tRET\n"); !strings.HasPrefix(name, "sha") {
-			kernels[name] = body
+			kernels[name] = withCallsWrittenOut(body, all)
 		}
 	}
 	return kernels
+}
+
+var (
+	call           = regexp.MustCompile(`((?:\tLEAQ \d+\(BX\), R\d+\n)*)\tCALL (.*)\n`)
+	pointer        = regexp.MustCompile(`(\d+)\(BX\), (R\d+)`)
+	throughPointer = regexp.MustCompile(`-?\d+\(R\d+\)`)
+)
+
+// withCallsWrittenOut puts each subroutine in the place of its call, with the addresses that its pointers have there.
+func withCallsWrittenOut(body, all string) string {
+	return call.ReplaceAllStringFunc(body, func(lines string) string {
+		parts, pointers := call.FindStringSubmatch(lines), map[string]int{}
+		for _, p := range pointer.FindAllStringSubmatch(parts[1], -1) {
+			pointers[p[2]+")"], _ = strconv.Atoi(p[1])
+		}
+		_, called, _ := strings.Cut(all, "\nTEXT "+parts[2]+", NOSPLIT|NOFRAME, $0\n")
+		called, _, _ = strings.Cut(called, "\tRET\n")
+		return throughPointer.ReplaceAllStringFunc(called, func(operand string) string {
+			offset, register, _ := strings.Cut(operand, "(")
+			at, _ := strconv.Atoi(offset)
+			if base, ok := pointers[register]; ok {
+				return fmt.Sprintf("%d(BX)", base+at)
+			}
+			return "unset"
+		})
+	})
 }
 
 // This runs the assembly itself on intervals. For all inputs within maxLimb, it proves that no sum or product wraps, that
@@ -55,6 +81,7 @@ func TestLimbsStayInBounds(t *testing.T) {
 }
 
 func TestTheCheckOfBoundsFindsMutants(t *testing.T) {
+	kernels := fieldKernels(t)
 	for _, mutant := range []struct{ kernel, pattern, replacement, want string }{
 		{"addRowsIFMA", `0xffffffffffffe00`, "0xffffffffffffe", "negative"},
 		{"multiplyIFMA", `\tVPANDQ Z31, Z2, Z2\n`, "", "above maxLimb"},
@@ -70,7 +97,7 @@ func TestTheCheckOfBoundsFindsMutants(t *testing.T) {
 		{"doubleP256AVX2", `\tVPAND Y14, Y3, Y12\n`, "\tVMOVDQU Y3, Y12\n", "32 bits"},
 		{"addP256AVX2", `\tVPAND all0x3fffff<>.*\n`, "", "above maxLimb"},
 	} {
-		body := regexp.MustCompile(mutant.pattern).ReplaceAllString(fieldKernels(t)[mutant.kernel], mutant.replacement)
+		body := regexp.MustCompile(mutant.pattern).ReplaceAllString(kernels[mutant.kernel], mutant.replacement)
 		if err := checkBounds(mutant.kernel, body); err == nil || !strings.Contains(err.Error(), mutant.want) {
 			t.Errorf("%v: got %v", mutant, err)
 		}

@@ -14,6 +14,7 @@ func main() {
 		(&arithmetic{instructionSet: set}).kernels()
 		newP256(set).kernels()
 	}
+	avx2{}.subroutines()
 	blends()
 	sha2()
 	for _, v := range slices.Sorted(maps.Keys(usedConstants)) {
@@ -115,6 +116,13 @@ func function(name, args string, body func()) {
 		loadArguments(args)
 		body()
 	})
+}
+
+// subroutine writes one that only kernels call. It has their registers, and no frame.
+func subroutine(name string, body func()) {
+	current.body.Reset()
+	body()
+	fmt.Printf("\nTEXT %s<>(SB), NOSPLIT|NOFRAME, $0\n%s\tRET\n", name, &current.body)
 }
 
 func bareFunction(name, args string, body func()) {

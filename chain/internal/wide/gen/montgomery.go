@@ -87,8 +87,50 @@ func addSquare(a []string, add func(a, b string, column int)) {
 	}
 }
 
-// reducedProducts has only ten columns open at a time: the register of one that is cleared takes the next.
-func (avx2) reducedProducts(terms []term, squared bool) {
+// factorRegisters point to the middle of each factor, from where most limbs have offsets of one byte.
+var factorRegisters = []string{"R9", "R10", "R11", "R12"}
+
+const factorMiddle = 128
+
+// reducedProducts calls a subroutine. Written out, the products of one sum of points would overflow the cache of instructions.
+func (s avx2) reducedProducts(terms []term, squared bool) {
+	for t, term := range terms {
+		for i, limbs := range [][]string{term.a, term.b} {
+			if isConstant(limbs[0]) {
+				limbs = s.copied(limbs)
+			}
+			op("LEAQ", limbs[factorMiddle/32], factorRegisters[2*t+i])
+		}
+	}
+	op("CALL", productsName(len(terms), squared)+"<>(SB)")
+}
+
+func (s avx2) copied(limbs []string) []string {
+	copies := s.newLimbs()
+	move(s.accumulator(), limbs)
+	move(copies, s.accumulator())
+	return copies
+}
+
+func productsName(terms int, squared bool) string {
+	if squared {
+		return "square"
+	}
+	return []string{1: "product", 2: "dot"}[terms]
+}
+
+func (s avx2) subroutines() {
+	factor := func(n int) []string {
+		return series(10, func(i int) string { return at(32*i-factorMiddle, factorRegisters[n]) })
+	}
+	terms := []term{{factor(0), factor(1)}, {factor(2), factor(3)}}
+	subroutine(productsName(1, true), func() { s.writeProducts(terms[:1], true) })
+	subroutine(productsName(1, false), func() { s.writeProducts(terms[:1], false) })
+	subroutine(productsName(2, false), func() { s.writeProducts(terms, false) })
+}
+
+// writeProducts has only ten columns open at a time: the register of one that is cleared takes the next.
+func (avx2) writeProducts(terms []term, squared bool) {
 	var open [20]bool
 	add := func(a, b string, k int) {
 		if column := y(k % 10); open[k] {
