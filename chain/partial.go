@@ -90,15 +90,19 @@ func (w *Whole) Read(d *Decoder) {
 
 // Unexecuted returns a receipt without an outcome for each payment, in order.
 func (w *Whole) Unexecuted() []Receipt {
-	count := 0
-	for _, sub := range w.SubBlocks {
-		count += len(sub.Payments)
-	}
-	receipts := make([]Receipt, 0, count)
+	receipts := make([]Receipt, 0, CountPayments(w.SubBlocks))
 	for _, sub := range w.SubBlocks {
 		for i := range sub.Payments {
 			receipts = append(receipts, sub.Payments[i].Unexecuted())
 		}
 	}
 	return receipts
+}
+
+// CountPayments returns how many payments some sub-blocks hold.
+func CountPayments(subs []*SubBlock) (count int) {
+	for _, sub := range subs {
+		count += len(sub.Payments)
+	}
+	return count
 }

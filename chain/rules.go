@@ -99,6 +99,8 @@ type Rules struct {
 	KnowsStalls bool
 	// KnowsHints says that a build with this version can read hints after a sub-block. It is no rule of the chain.
 	KnowsHints bool
+	// KnowsPlans says that such a build can read a proposer's plan for its next partial block. That too is no rule of the chain.
+	KnowsPlans bool
 }
 
 // rules holds every version's rules. Each is the one before it, with what it changes.
@@ -172,6 +174,7 @@ func version5(r *Rules) {
 	r.KnowsAnchors = true
 	r.KnowsStalls = true
 	r.KnowsHints = true
+	r.KnowsPlans = true
 }
 
 // Rules returns the rules of a version. A later version than this code implements gets

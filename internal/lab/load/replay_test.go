@@ -323,7 +323,7 @@ func (r *replay) beat(syncs chan<- uint64) {
 			whole.StateBlock, whole.StateRoot = next, root
 		}
 	}
-	executed := r.ExecuteSubBlocks(head, r.Term.Epoch(), whole.Slot, whole.SubBlocks, prepared)
+	executed, _ := r.ExecuteSubBlocks(head, r.Term.Epoch(), whole.Slot, whole.SubBlocks, prepared)
 	whole.Commit(whole.ListsHash(), executed.Receipts, executed.Protocol())
 	whole.Ancestors, whole.Count, whole.Receipts = executed.Header.Ancestors, executed.Header.Count, executed.Header.Receipts
 	whole.Extension = executed.Header.Extension

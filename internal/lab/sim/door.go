@@ -32,7 +32,7 @@ func (p *process) submit(payment *chain.Payment, reply func(api.Acceptance, *api
 func (p *process) observeLoad() {
 	w := p.w
 	resumes := p.door.Observe(p.view.AcceptUntil, func(limiter *admission.Limiter) health.Load {
-		return p.core.MeasureLoad(p.checker.backlog(), &p.pace, limiter)
+		return p.core.MeasureLoad(p.checker.backlog(), health.Slower(&p.pace, &p.speculation.pace), limiter)
 	})
 	for _, resume := range resumes {
 		resume()

@@ -21,7 +21,7 @@ func TestPromisesHold(t *testing.T) {
 	}
 	for _, moment := range []Moment{
 		Adoption, Revocation, CatchUp, Brief, Restore, Amnesia, ProvenDisk, WrongClocks, ColdRestart, Drop, Duplicate, Transfer, VoidTransfer, Rollback, Reset, NewEpoch,
-		FoundersWiped, SecondChain, UnsyncedCampaign,
+		FoundersWiped, SecondChain, UnsyncedCampaign, ExecutedAhead,
 	} {
 		if runs := summary.Reached[moment]; runs < 10 {
 			t.Errorf("only %d runs reached %q", runs, moment)

@@ -13,12 +13,17 @@ import (
 // leaveLimit is how long a stopping validator waits to hand over its turn.
 const leaveLimit = 2 * time.Second
 
+// newPace returns a meter for a stage that executes payments.
+func newPace() health.Meter {
+	return health.Meter{Memory: chain.SlotDuration, Sample: chain.ProposedPayments / 4}
+}
+
 // loop drives the core until it has left after stop, or the node has failed.
 func (n *node) loop(stop <-chan struct{}, disk *disk) error {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	var leaveBy <-chan time.Time
-	pace := health.Meter{Memory: chain.SlotDuration, Sample: chain.ProposedPayments / 4}
+	pace := newPace()
 	for !n.core.Left() || n.door.Inside() > 0 {
 		first := func() {}
 		select {
@@ -37,9 +42,10 @@ func (n *node) loop(stop <-chan struct{}, disk *disk) error {
 		n.busy.Begin()
 		began, before := n.steady(), n.currentView()
 		n.handle(first)
-		n.door.observe(&pace)
+		n.door.observe(health.Slower(&pace, n.speculation.pace.Load()))
 		n.chores.assign(n.core.Replica.Chore())
 		wake := n.core.Advance()
+		n.speculation.wake()
 		n.calls.stepDue = max(wake, began)
 		if err := n.store.Err(); err != nil {
 			return fmt.Errorf("stopping, because the disk failed: %w", err)
@@ -47,8 +53,8 @@ func (n *node) loop(stop <-chan struct{}, disk *disk) error {
 		n.publish()
 		disk.request(n.core)
 		disk.save(n.core.Replica.Checkpoint())
-		now := n.steady()
-		pace.Add(now, now-began, int(n.currentView().Counts.Work-before.Counts.Work))
+		now, counts := n.steady(), &n.currentView().Counts
+		pace.Add(now, now-began, int(counts.Work+counts.Ahead-before.Counts.Work-before.Counts.Ahead))
 		n.traceStep(before, now-began)
 		timer.Reset(wake - now)
 		n.busy.End()

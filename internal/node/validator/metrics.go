@@ -65,6 +65,8 @@ func (n *node) register(registry *prometheus.Registry) {
 		func(c env.Counts) uint64 { return c.Revoked })
 	counter("fetched_partials_total", "Partial blocks taken on a certificate while catching up.",
 		func(c env.Counts) uint64 { return c.Fetched })
+	counter("executed_ahead_total", "Payments that had been executed before their partial block came.",
+		func(c env.Counts) uint64 { return c.Ahead })
 	counter("repairs_total", "Requests for a sub-block that had not arrived.",
 		func(c env.Counts) uint64 { return c.Repairs })
 	counter("rejected_messages_total", "Messages from peers that no honest validator sends.",

@@ -123,17 +123,18 @@ type node struct {
 	recalled recollection
 	marker   markerKeeper
 
-	bodies     *bodies
-	chores     *chores
-	door       *door
-	forward    *forwarder
-	sealing    *sealing
-	backfill   *backfill.Backfill
-	standstill backfill.Standstill
-	peers      peerWatch
-	stalls     stallWatch
-	syncs      daemon.SyncTimer
-	busy       monitor.StepTimer
+	bodies      *bodies
+	chores      *chores
+	speculation *speculation
+	door        *door
+	forward     *forwarder
+	sealing     *sealing
+	backfill    *backfill.Backfill
+	standstill  backfill.Standstill
+	peers       peerWatch
+	stalls      stallWatch
+	syncs       daemon.SyncTimer
+	busy        monitor.StepTimer
 }
 
 // Run runs a validator until the context ends, when it hands over its turn and
@@ -270,6 +271,7 @@ func (n *node) serve(stop context.Context) error {
 func (n *node) run(ctx, stop context.Context, group *errgroup.Group) (err error) {
 	n.Log.Info("validator started", "build", version.Current().String(), "index", n.self, "chain", n.Genesis.Network.ID, "block", n.replica.Tips().Final.Block)
 	n.bodies, n.door, n.forward, n.chores = newBodies(n), newDoor(n), newForwarder(n), newChores(func() { n.post(func() {}) })
+	n.speculation = newSpeculation(&n.core.Replica.Speculator)
 	linked, network := make(chan struct{}), n.core.Network
 	_, key, _ := n.keys.seatIn(network.Committee)
 	n.mesh, err = peer.Start(peer.Config{
@@ -294,6 +296,7 @@ func (n *node) run(ctx, stop context.Context, group *errgroup.Group) (err error)
 
 	group.Go(func() error { n.bodies.run(ctx); return nil })
 	group.Go(func() error { n.chores.run(ctx); return nil })
+	group.Go(func() error { n.speculation.run(ctx, n.steady); return nil })
 	group.Go(func() error { n.door.run(ctx); return nil })
 	group.Go(func() error { n.pulse(ctx); return nil })
 	group.Go(func() error { n.stalls.run(ctx, n.steady); return nil })

@@ -25,7 +25,7 @@ import (
 
 // FuzzDecode starts from one real message of each kind, and hands whatever decodes to a live core.
 func FuzzDecode(f *testing.F) {
-	c, seeds := newCluster(f, 3), map[[2]byte]packet{}
+	c, seeds := newPlanningCluster(f, 3), map[[2]byte]packet{}
 	c.lose = func(p packet) bool {
 		kind := [2]byte{p.data[0]}
 		if p.data[0] == kindRaft {
@@ -42,6 +42,7 @@ func FuzzDecode(f *testing.F) {
 		f.Add(uint8(p.from), p.data)
 	}
 	f.Add(uint8(0), (&mempool.WantBodies{Refs: []chain.Ref{{Lane: 100}}}).Encode())
+	f.Add(uint8(0), (&plan{parent: c.nodes[1].locked().Hash, slot: c.slot(), names: []chain.Ref{{Lane: 100}}}).encode())
 	f.Add(uint8(0), encodeCatchUp(&catchup.SnapshotChunk{Data: []byte{1}}))
 
 	f.Fuzz(func(t *testing.T, sender uint8, data []byte) {

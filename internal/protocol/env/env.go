@@ -50,7 +50,8 @@ type Counts struct {
 	// Executed counts the payments of all partial blocks that have joined our chain.
 	Executed uint64
 	// Work counts the payments that the loop has executed, whether or not they joined the chain.
-	Work uint64
+	// Ahead counts those that it did not have to, because they had been executed beside it.
+	Work, Ahead uint64
 	// Repairs counts the requests for a sub-block that had not arrived.
 	Repairs uint64
 	// Epochs counts those that we have entered.

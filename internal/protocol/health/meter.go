@@ -41,6 +41,14 @@ func (m *Meter) Rate() float64 {
 	return (m.payments + unseen) / (m.busy + unseen/idleRate)
 }
 
+// Slower returns whichever has the lower rate, of two stages that every payment passes.
+func Slower(a, b *Meter) *Meter {
+	if b.Rate() < a.Rate() {
+		return b
+	}
+	return a
+}
+
 // Basis returns how many payments, seen or assumed, the rate rests on.
 func (m *Meter) Basis() float64 { return max(m.payments, m.Sample) }
 

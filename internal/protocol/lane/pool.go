@@ -105,8 +105,14 @@ func (p *Pool) MarkForged(sub *chain.SubBlock) {
 // Forged reports whether a sub-block has been marked so.
 func (p *Pool) Forged(sub *chain.SubBlock) bool { return p.bodyOf(sub).forged }
 
-// Prepared returns what was prepared of a sub-block, or the zero value.
-func (p *Pool) Prepared(sub *chain.SubBlock) replica.Prepared { return p.bodyOf(sub).prepared }
+// Prepared returns what was prepared of each sub-block, or the zero value.
+func (p *Pool) Prepared(subs []*chain.SubBlock) []replica.Prepared {
+	prepared := make([]replica.Prepared, len(subs))
+	for i, sub := range subs {
+		prepared[i] = p.bodyOf(sub).prepared
+	}
+	return prepared
+}
 
 // ActBytes is sub.ActBytes, without a look at each payment.
 func (p *Pool) ActBytes(sub *chain.SubBlock) int { return p.bodyOf(sub).actBytes }
@@ -305,6 +311,32 @@ func (p *Pool) Select(marks []chain.Mark, s Selection, now time.Duration) (chose
 		}
 	}
 	return chosen
+}
+
+// Reorder returns what Select has chosen, with some sub-blocks that were chosen earlier put first. It keeps all of both,
+// so no lane gets less than its turns gave it. It fails if that would skip a sub-block, or be more than a partial block can carry.
+func (p *Pool) Reorder(first, chosen []*chain.SubBlock) (all []*chain.SubBlock, ok bool) {
+	var marks [chain.MaxValidators]chain.Mark
+	isFirst := make(map[*chain.SubBlock]bool, len(first))
+	for _, sub := range first {
+		marks[sub.Lane], isFirst[sub] = sub.Mark, true
+	}
+	all = slices.Clip(first)
+	for _, sub := range chosen {
+		if sub.Mark.Compare(marks[sub.Lane]) > 0 {
+			all = append(all, sub)
+		} else if !isFirst[sub] {
+			return nil, false
+		}
+	}
+	extra := 0
+	for _, sub := range all {
+		if extra >= maxExtraBytes {
+			return nil, false
+		}
+		extra += p.bodyOf(sub).extraBytes
+	}
+	return all, len(all) <= chain.MaxPartialSubBlocks && chain.CountPayments(all) <= chain.ProposedPayments
 }
 
 // ready returns, in order, the lane's sub-blocks that can follow the mark in the slot.

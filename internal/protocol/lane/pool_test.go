@@ -253,6 +253,9 @@ func TestAPartialBlockOfTheLargestPaymentsFitsInOneMessage(t *testing.T) {
 	if size := len(chosen) * len(chosen[0].Append(nil)); size > largestMessage || len(chosen) < 10 {
 		t.Errorf("it has %d sub-blocks, of %d bytes", len(chosen), size)
 	}
+	if _, ok := pool.Reorder(chosen, []*chain.SubBlock{pool.Get(chain.Ref{Mark: mark(1, uint64(len(chosen)+1))})}); ok {
+		t.Error("one more fits if the others were chosen early")
+	}
 }
 
 func TestAPackedSubBlockIsServedWhole(t *testing.T) {
@@ -267,5 +270,43 @@ func TestAPackedSubBlockIsServedWhole(t *testing.T) {
 	}
 	if got := pool.Get(sub.Ref()); !reflect.DeepEqual(got, sub) {
 		t.Errorf("got %+v", got)
+	}
+}
+
+func TestWhatWasChosenEarlyGoesFirstAndCrowdsOutNobody(t *testing.T) {
+	const size, full = 256, chain.ProposedPayments / 256
+	for name, test := range map[string]struct {
+		// early and late are the sub-blocks of a busy lane and of another, and want what each gets. It is zero if the early ones must give way.
+		early, late, enough int
+		want                [2]int
+	}{
+		"with room for all":          {early: 6, late: 2, enough: 8, want: [2]int{6, 2}},
+		"beyond enough":              {early: 6, late: 6, enough: 8, want: [2]int{6, 4}},
+		"up to the limit":            {early: full - 2, late: 2, enough: full, want: [2]int{full - 2, 2}},
+		"but never beyond the limit": {early: full - 2, late: 3, enough: full},
+	} {
+		pool, marks := NewPool(2), make([]chain.Mark, 2)
+		choose := func(lane chain.Validator, arrived int) []*chain.SubBlock {
+			for number := range uint64(arrived) {
+				pool.Add(subBlock(lane, mark(1, number+1), now, size), 0)
+			}
+			return pool.Select(marks, Selection{Slot: now, Enough: test.enough * size}, 0)
+		}
+		early := choose(0, test.early)
+		all, ok := pool.Reorder(early, choose(1, test.late))
+		var got [2]int
+		for _, sub := range all {
+			got[sub.Lane]++
+		}
+		if ok != (test.want != [2]int{}) || ok && (got != test.want || !slices.Equal(all[:len(early)], early)) {
+			t.Errorf("%s: the lanes got %v, %v", name, got, ok)
+		}
+	}
+}
+
+func TestWhatWasChosenEarlyGivesWayToASubBlockThatItSkipped(t *testing.T) {
+	pool, first, second := NewPool(1), subBlock(0, mark(1, 1), now, 1).sub, subBlock(0, mark(1, 2), now, 1).sub
+	if _, ok := pool.Reorder([]*chain.SubBlock{second}, []*chain.SubBlock{first, second}); ok {
+		t.Error("the first was dropped")
 	}
 }

@@ -26,6 +26,18 @@ const (
 // lane is always late somewhere, and each partial block would wait for the latest. The chain would then lose
 // its beat, and every lane would suffer for one. So a late lane's sub-blocks are named only once they have been acknowledged.
 func (m *Mempool) Select(header *chain.Header) []*chain.SubBlock {
+	return m.choose(header.Slot, header.Closes, m.partialRoom())
+}
+
+// SelectEarly is Select before the beat, when nothing has its last chance yet.
+func (m *Mempool) SelectEarly(slot chain.Slot) []*chain.SubBlock {
+	return m.choose(slot, false, m.EarlyRoom())
+}
+
+// EarlyRoom returns how many payments to choose before the beat. It leaves some room for the lanes that have yet to be heard.
+func (m *Mempool) EarlyRoom() int { return min(m.partialRoom()*3/4, chain.ProposedPayments*7/8) }
+
+func (m *Mempool) choose(slot chain.Slot, closes bool, enough int) []*chain.SubBlock {
 	// At their last chance, validators may lack as many payments as the links carry in about a beat.
 	arriving := m.health.Arriving()
 	spare, lacking := leastRisk+int(arriving*chain.PartialInterval.Seconds()), make(shortfalls, m.Network.Size())
@@ -39,7 +51,7 @@ func (m *Mempool) Select(header *chain.Header) []*chain.SubBlock {
 		return false
 	}
 	mayCome := func(owner chain.Validator) bool { return m.health.Peers[owner].Live || m.health.Congested() }
-	selection := lane.Selection{Slot: header.Slot, Closes: header.Closes, Enough: m.partialRoom(), Withhold: withhold, MayCome: mayCome}
+	selection := lane.Selection{Slot: slot, Closes: closes, Enough: enough, Withhold: withhold, MayCome: mayCome}
 	return m.pool.Select(m.log.Head().Marks, selection, m.Now)
 }
 

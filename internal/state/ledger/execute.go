@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"errors"
-	"fmt"
 	"runtime"
 	"sync"
 
@@ -34,30 +33,18 @@ func (l *Ledger) Verify(parent *Layer, committee *chain.Committee, slot chain.Sl
 // Execute runs one partial block's payments in order on top of parent, and sets
 // each receipt's Outcome and Reason. It changes neither the ledger nor the parent. The parties are Resolve's, or nil.
 func (l Executor) Execute(parent *Layer, committee *chain.Committee, slot chain.Slot, receipts []chain.Receipt, parties []Parties) *Layer {
-	layer := parent.child(committee, l.past, slot, len(receipts))
-	_ = l.run(layer, receipts, parties, func(i int, outcome chain.Outcome, reason chain.Reason) error {
-		receipts[i].Outcome, receipts[i].Reason = outcome, reason
-		return nil
-	})
-	return layer
+	open := l.Begin(parent, committee, slot, len(receipts))
+	open.Execute(receipts, parties)
+	return open.Close()
 }
 
 // Verify is like Execute, but compares the outcomes and reasons instead of setting them.
 func (l Executor) Verify(parent *Layer, committee *chain.Committee, slot chain.Slot, receipts []chain.Receipt, parties []Parties) (*Layer, error) {
-	layer := parent.child(committee, l.past, slot, len(receipts))
-	err := l.run(layer, receipts, parties, func(i int, outcome chain.Outcome, reason chain.Reason) error {
-		switch r := &receipts[i]; {
-		case outcome != r.Outcome:
-			return fmt.Errorf("%w: payment %d is %s, not %s", ErrFalseReceipt, i, outcome, r.Outcome)
-		case reason != r.Reason:
-			return fmt.Errorf("%w: payment %d is %s for %s, not %s", ErrFalseReceipt, i, outcome, reason, r.Reason)
-		}
-		return nil
-	})
-	if err != nil {
+	open := l.Begin(parent, committee, slot, len(receipts))
+	if err := open.Verify(receipts, parties); err != nil {
 		return nil, err
 	}
-	return layer, nil
+	return open.Close(), nil
 }
 
 // An execution runs one partial block's payments into its layer. It is the [chain.Ledger] that each of them sees.
@@ -83,35 +70,6 @@ type execution struct {
 }
 
 var idleExecutions = sync.Pool{New: func() any { return new(execution) }}
-
-// run fills a new layer. It reports each payment's result, and stops if that fails.
-func (l *Ledger) run(layer *Layer, receipts []chain.Receipt, parties []Parties, report func(int, chain.Outcome, chain.Reason) error) (err error) {
-	x := idleExecutions.Get().(*execution)
-	x.ledger, x.layer, x.created = l, layer, 0
-	defer func() {
-		x.release()
-		idleExecutions.Put(x)
-	}()
-	if parties == nil {
-		parties = l.Resolve(nil, receipts)
-	}
-	x.begin(&noReceipt, &noPreview)
-	chain.CountHalt(x, layer.parent.slot)
-	x.commit()
-	x.previewAll(receipts, parties, func(first, end int) {
-		for i := first; i < end && err == nil; i++ {
-			if i%warmRun == 0 {
-				layer.warm(x.previews[i:min(i+warmRun, end)])
-			}
-			outcome, reason := x.execute(&receipts[i], &x.previews[i], uint32(i))
-			err = report(i, outcome, reason)
-		}
-	})
-	if err == nil {
-		x.sweep(len(receipts))
-	}
-	return err
-}
 
 // release lets go of all but the execution's own memory.
 func (x *execution) release() { x.ledger, x.layer, x.receipt = nil, nil, nil }

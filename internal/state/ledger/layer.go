@@ -43,13 +43,34 @@ var idleTables = sync.Pool{New: func() any { return new(tables) }}
 
 func newTables(payments int) *tables {
 	t := idleTables.Get().(*tables)
-	t.filter = cleared(t.filter, 1<<bits.Len(uint(payments/2)))
+	t.filter = cleared(t.filter, filterWords(payments))
 	t.balances.reset(2 * payments)
 	t.settled.reset(payments)
 	t.records.reset()
 	clear(t.opened)
 	t.nonces, t.addresses = nil, t.addresses[:0]
 	return t
+}
+
+func filterWords(payments int) int { return 1 << bits.Len(uint(payments/2)) }
+
+// widenFilter makes the filter anew if it is too small for so many payments. The tables grow by themselves.
+func (t *tables) widenFilter(payments int) {
+	if filterWords(payments) <= len(t.filter) {
+		return
+	}
+	t.filter = cleared(t.filter, filterWords(payments))
+	for _, c := range t.balances.cells {
+		if c.taken {
+			t.filter.add(hashAccount(c.number))
+		}
+	}
+	for i := range t.settled.list {
+		t.filter.add(hashID(&t.settled.list[i].ID))
+	}
+	for _, change := range t.records.list {
+		t.filter.add(uint32(change.hash))
+	}
 }
 
 // resized returns n items with any values, in the slice's memory if they fit.

@@ -223,12 +223,20 @@ func (w *twins) run(t failer, m *model, payments int, draw func() chain.Payment)
 		want[i].Outcome, want[i].Reason = m.execute(&p, i)
 	}
 	m.EndPartial(m.slot, payments)
-	layer := w.ledger.After(chain.Past{Ancestors: chain.Accumulator{Peaks: m.trail.peaks}}).Execute(w.layers[top], &chain.Committee{Protocol: m.version, GuardedFrom: m.guarded}, m.slot, receipts, nil)
-	for i, r := range receipts {
-		if r != want[i] {
-			t.Fatalf("payment %d, a %s, is %s for %s, want %s for %s", i, r.Kind().Name, r.Outcome, r.Reason, want[i].Outcome, want[i].Reason)
+	executor, committee := w.ledger.After(chain.Past{Ancestors: chain.Accumulator{Peaks: m.trail.peaks}}), &chain.Committee{Protocol: m.version, GuardedFrom: m.guarded}
+	inPieces, open := slices.Clone(receipts), executor.Begin(w.layers[top], committee, m.slot, 0)
+	for piece := range slices.Chunk(inPieces, 1+payments/(2+top)) {
+		open.Execute(piece, nil)
+	}
+	layers := [2]*ledger.Layer{executor.Execute(w.layers[top], committee, m.slot, receipts, nil), open.Close()}
+	for i := range want {
+		for _, r := range []chain.Receipt{receipts[i], inPieces[i]} {
+			if r != want[i] {
+				t.Fatalf("payment %d, a %s, is %s for %s, want %s for %s", i, r.Kind().Name, r.Outcome, r.Reason, want[i].Outcome, want[i].Reason)
+			}
 		}
 	}
+	layer := layers[m.seq%2]
 	w.comparePostings(t, w.layers[top], layer, receipts)
 	w.layers, w.models = append(w.layers, layer), append(w.models, *m)
 }

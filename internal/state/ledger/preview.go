@@ -24,8 +24,10 @@ type preview struct {
 const (
 	// previewRun is how many payments take each step of their look-ups together, which lets the cache misses overlap.
 	previewRun = 512
+	// shortRun takes its place for a few payments, such as the last of a partial block, so that those too are spread.
+	shortRun = 128
 	// fewestSpreadRuns is how many runs are worth waking other processors for.
-	fewestSpreadRuns = 6
+	fewestSpreadRuns = 4
 )
 
 // previewInRuns has a function set the previews of so many items, given a run of them and the trials for it.
@@ -34,7 +36,7 @@ func (x *execution) previewInRuns(items, perRun int, set func(t *trials, first, 
 	if runs < fewestSpreadRuns {
 		spread = inTurn
 	}
-	for x.previews, x.triedOn = resized(x.previews, items), x.terms(); len(x.runs) < runs; {
+	for x.previews = resized(x.previews, items); len(x.runs) < runs; {
 		x.runs = append(x.runs, new(trials))
 	}
 	spread(runs, func(run int) {
@@ -47,9 +49,13 @@ func (x *execution) previewInRuns(items, perRun int, set func(t *trials, first, 
 }
 
 // previewAll previews the payments side by side. Meanwhile it has each run executed, as soon as those before it have been.
-func (x *execution) previewAll(receipts []chain.Receipt, parties []Parties, execute func(first, end int)) {
-	untouched, order := x.layer.untouched(), sequencer{ready: make([]bool, (len(receipts)+previewRun-1)/previewRun)}
-	x.previewInRuns(len(receipts), previewRun, func(t *trials, first, end int) {
+func (x *execution) previewAll(untouched *Layer, receipts []chain.Receipt, parties []Parties, execute func(first, end int)) {
+	perRun := previewRun
+	if len(receipts) < 2*fewestSpreadRuns*previewRun {
+		perRun = shortRun
+	}
+	order := sequencer{ready: make([]bool, (len(receipts)+perRun-1)/perRun)}
+	x.previewInRuns(len(receipts), perRun, func(t *trials, first, end int) {
 		t.layer = untouched
 		previews := x.previews[first:end]
 		for i := range previews {
@@ -58,7 +64,7 @@ func (x *execution) previewAll(receipts []chain.Receipt, parties []Parties, exec
 		x.ledger.previewDuplicates(untouched.parent, previews, receipts[first:end])
 		x.ledger.previewFunds(untouched.parent, previews)
 		t.tryPayments(previews, receipts[first:end])
-		order.offer(first/previewRun, func(run int) { execute(run*previewRun, min((run+1)*previewRun, len(receipts))) })
+		order.offer(first/perRun, func(run int) { execute(run*perRun, min((run+1)*perRun, len(receipts))) })
 	})
 }
 

@@ -98,7 +98,7 @@ func TestPaymentsThatWerePreparedBeforeTheirAccountWasOpenedExecuteAsAnyOthers(t
 
 	whole := chain.Whole{SubBlocks: []*chain.SubBlock{{Payments: spend}}}
 	for name, prepared := range map[string]replica.Prepared{"before": early, "after": node.Prepare(spend), "not at all": {}} {
-		executed := node.ExecuteSubBlocks(node.Head(), 0, firstSlot+1, whole.SubBlocks, []replica.Prepared{prepared})
+		executed, _ := node.ExecuteSubBlocks(node.Head(), 0, firstSlot+1, whole.SubBlocks, []replica.Prepared{prepared})
 		for i, want := range []chain.Outcome{chain.Paid, chain.Declined, chain.Paid} {
 			if got := executed.Receipts[i].Outcome; got != want {
 				t.Errorf("prepared %s: payment %d is %s", name, i, got)

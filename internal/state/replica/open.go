@@ -22,7 +22,7 @@ const framesAhead = 16
 func Open(g *genesis.Genesis, s *store.Store, o Options) (*Writer, error) {
 	o.CheckpointEvery = cmp.Or(o.CheckpointEvery, 60)
 	r := &Writer{Reader: newReader(&folder{genesis: g, store: s, options: o})}
-	r.Chain, r.download.snapshots = r.Reader.Chain, r.Snapshots
+	r.Chain, r.download.snapshots, r.Speculator.writer = r.Reader.Chain, r.Snapshots, r
 	stored, err := r.committedProgress()
 	if err != nil {
 		return nil, err
@@ -97,8 +97,9 @@ func (r *Writer) startAt(l *ledger.Ledger, b backlog, from *snapshotHead) {
 	homes := slicing.NewDirectory(b.base.Seq, l.Homes, r.sideBySide)
 	r.start(&Executed{Frame: chain.Frame{Header: b.base}, governance: l.Base().Governance(), layer: l.Base(), homes: homes}, from.ancestors, from.anchor)
 	r.backlog, r.Snapshots.captured = b, nil
-	r.ledgerMu.Lock()
-	defer r.ledgerMu.Unlock()
+	lock := r.ledgerLocks()
+	lock.Lock()
+	defer lock.Unlock()
 	l.Spread(r.sideBySide)
 	r.ledger = l
 	r.publish()

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"fmt"
-	"slices"
 
 	"kestrel/chain"
 	"kestrel/internal/state/ledger"
@@ -47,35 +46,8 @@ func (p Prepared) part(first, end int) Prepared {
 	return Prepared{p.parties[first:end:end], p.leaves[first:end:end]}
 }
 
-// newPrepared returns room for a partial block's payments. Its leaves are good until the next call.
-func (r *Writer) newPrepared(count int) Prepared {
-	r.leaves = slices.Grow(r.leaves[:0], count)
-	return Prepared{make([]ledger.Parties, count), r.leaves[:count]}
-}
-
-func (r *Writer) prepareAll(receipts []chain.Receipt) Prepared {
-	all := r.newPrepared(len(receipts))
-	r.inShares(len(receipts), func(_, first, end int) { r.prepare(all.part(first, end), receipts[first:end]) })
-	return all
-}
-
-// gather returns the sub-blocks' receipts, and joins what was prepared of them. It prepares those that were not.
-func (r *Writer) gather(subs []*chain.SubBlock, prepared []Prepared) ([]chain.Receipt, Prepared) {
-	starts, count := make([]int, len(subs)), 0
-	for i, sub := range subs {
-		starts[i], count = count, count+len(sub.Payments)
-	}
-	receipts, all := make([]chain.Receipt, count), r.newPrepared(count)
-	r.inShares(count, func(_, first, end int) {
-		for i, _ := slices.BinarySearch(starts, first); i < len(subs) && starts[i] < end; i++ {
-			from, to := starts[i], starts[i]+len(subs[i].Payments)
-			r.gatherOne(receipts[from:to], all.part(from, to), subs[i].Payments, prepared[i])
-		}
-	})
-	return receipts, all
-}
-
-func (r *Writer) gatherOne(receipts []chain.Receipt, into Prepared, payments []chain.Payment, prepared Prepared) {
+// gatherOne fills in one sub-block's receipts and what was prepared of them. It prepares them if that was not done.
+func (r *Reader) gatherOne(receipts []chain.Receipt, into Prepared, payments []chain.Payment, prepared Prepared) {
 	for i := range payments {
 		receipts[i] = payments[i].Unexecuted()
 	}
@@ -90,16 +62,14 @@ func (r *Writer) gatherOne(receipts []chain.Receipt, into Prepared, payments []c
 	}
 }
 
-// receiptsRoot is chain.ReceiptsRoot for the prepared payments' receipts. It uses up the leaves.
-func (r *Writer) receiptsRoot(p Prepared, receipts []chain.Receipt) chain.Hash {
-	return r.rootInShares(len(receipts), func(first, end int) chain.Hash {
-		sums := chain.NewSums()
-		for i := first; i < end; i++ {
-			if receipts[i].Outcome != chain.Paid {
-				sums.ReceiptLeaf(&p.leaves[i], &receipts[i])
-			}
+// fold is chain.ReceiptsRoot for the prepared payments' receipts. It uses up the leaves.
+func (p Prepared) fold(receipts []chain.Receipt) chain.Hash {
+	sums := chain.NewSums()
+	for i := range receipts {
+		if receipts[i].Outcome != chain.Paid {
+			sums.ReceiptLeaf(&p.leaves[i], &receipts[i])
 		}
-		sums.Release()
-		return chain.Fold(p.leaves[first:end])
-	})
+	}
+	sums.Release()
+	return chain.Fold(p.leaves)
 }

@@ -87,7 +87,7 @@ type Executed struct {
 	homes      *slicing.Directory
 	// parties saves finding the accounts again, to encode the frame.
 	parties []ledger.Parties
-	// runs is that encoding, once the frame is adopted. Frames that were loaded from the disk have none.
+	// runs is that encoding, which is whole once the frame is adopted. Frames that were loaded from the disk have none.
 	runs []receiptblock.Run
 	// ancestors covers the partial blocks before this one.
 	ancestors chain.Accumulator
@@ -130,8 +130,9 @@ func newReader(f *folder) *Reader {
 type Writer struct {
 	*Reader
 	chainWriter
+	Speculator Speculator
 
-	// executing keeps a chore from changing the ledger's base under an execution. If that held
+	// executing lets one execution run at a time, and keeps the ledger's base from changing under it. If that held
 	// ledgerMu instead, every reader would queue behind the chore until the execution is over.
 	executing sync.Mutex
 	hurrying  atomic.Bool
@@ -142,7 +143,6 @@ type Writer struct {
 	lists    transferLists
 	early    []*chain.Whole // see TakeBodies
 	encoded  []byte         // scratch space
-	leaves   []chain.Hash   // likewise
 }
 
 // Execute runs the payments of an epoch and a slot on top of parent, which is Final or descends from it, adopted or
@@ -152,25 +152,21 @@ type Writer struct {
 func (r *Writer) Execute(parent *Executed, epoch chain.Epoch, slot chain.Slot, receipts []chain.Receipt) *Executed {
 	r.executing.Lock()
 	defer r.executing.Unlock()
-	return r.execute(parent, epoch, slot, receipts, r.prepareAll(receipts))
+	a := r.assemble(r.siteOf(parent, epoch, slot), len(receipts))
+	a.addReceipts(receipts)
+	return a.finish()
 }
 
 // ExecuteSubBlocks is Execute for the payments of sub-blocks. Each comes with what Prepare returned for it, or with the zero value.
-func (r *Writer) ExecuteSubBlocks(parent *Executed, epoch chain.Epoch, slot chain.Slot, subs []*chain.SubBlock, prepared []Prepared) *Executed {
+// If the Speculator has executed the first of them, it goes on from there, and says how many payments that has saved.
+func (r *Writer) ExecuteSubBlocks(parent *Executed, epoch chain.Epoch, slot chain.Slot, subs []*chain.SubBlock, prepared []Prepared) (_ *Executed, ahead int) {
+	r.Speculator.Cancel()
 	r.executing.Lock()
 	defer r.executing.Unlock()
-	receipts, all := r.gather(subs, prepared)
-	return r.execute(parent, epoch, slot, receipts, all)
-}
-
-func (r *Writer) execute(parent *Executed, epoch chain.Epoch, slot chain.Slot, receipts []chain.Receipt, all Prepared) *Executed {
-	executed := &Executed{parties: all.parties, ancestors: parent.lineage()}
-	executed.layer = r.after(executed.ancestors).Execute(parent.layer, r.Epochs.committeeOf(epoch), slot, receipts, all.parties)
-	executed.governance = executed.layer.Governance()
-	executed.Receipts, executed.Header.Ancestors = receipts, executed.ancestors.Root()
-	executed.Header.Count, executed.Header.Receipts = uint32(len(receipts)), r.receiptsRoot(all, receipts)
-	executed.Header.Extension = r.commitToSlices(parent, executed)
-	return executed
+	a := r.Speculator.assemblyFor(r.siteOf(parent, epoch, slot), subs, chain.CountPayments(subs))
+	r.Speculator.assembly, ahead = nil, len(a.receipts)
+	a.addSubBlocks(subs[len(a.subs):], prepared[len(a.subs):])
+	return a.finish(), ahead
 }
 
 // Protocol returns the version under which the partial block was executed.
@@ -218,7 +214,7 @@ func (r *Writer) after(ancestors chain.Accumulator) ledger.Executor {
 
 // Adopt makes a child of Head the head. Readers see it after Show.
 func (r *Writer) Adopt(executed *Executed) {
-	executed.runs = r.encodeRuns(&executed.Frame, executed.parties)
+	executed.runs = r.appendRuns(executed.runs, executed.Receipts, executed.parties, executed.Header.Slot)
 	r.extend(executed)
 	header := &executed.Header
 	frameRows(&executed.Frame, executed.runs, r.store.PutShared)

@@ -15,6 +15,8 @@ import (
 // Each run has a row, unless there are more than rowsPerFrame: then each row has as many runs as it takes.
 const runLength, rowsPerFrame = 256, 256
 
+func runCount(receipts int) int { return (receipts + runLength - 1) / runLength }
+
 func runKey(seq uint64, row int) uint64 { return seq*rowsPerFrame + uint64(row) }
 
 // rowLength returns the number of receipts in each of a frame's rows but the last.
@@ -26,14 +28,19 @@ func rowCount(h *chain.Header) int { return (int(h.Count) + rowLength(h) - 1) / 
 
 // encodeRuns encodes a frame's receipts. The parties say which accounts to give by number.
 func (bs *Blocks) encodeRuns(f *chain.Frame, parties []ledger.Parties) []receiptblock.Run {
-	runs := make([]receiptblock.Run, (len(f.Receipts)+runLength-1)/runLength)
-	bs.inShares(len(f.Receipts), func(_, first, end int) {
+	return bs.appendRuns(nil, f.Receipts, parties, f.Header.Slot)
+}
+
+// appendRuns encodes the receipts that some full runs leave, and returns all the runs in a new list.
+func (bs *Blocks) appendRuns(full []receiptblock.Run, receipts []chain.Receipt, parties []ledger.Parties, slot chain.Slot) []receiptblock.Run {
+	runs := make([]receiptblock.Run, runCount(len(receipts)))
+	done := copy(runs, full)
+	bs.sideBySide(len(runs)-done, func(i int) {
 		scratch := idleBuffers.Get().(*[]byte)
 		defer idleBuffers.Put(scratch)
-		for ; first < end; first += runLength {
-			last := min(first+runLength, end)
-			runs[first/runLength] = receiptblock.NewRun(scratch, f.Receipts[first:last], parties[first:last], f.Header.Slot)
-		}
+		first := (done + i) * runLength
+		end := min(first+runLength, len(receipts))
+		runs[done+i] = receiptblock.NewRun(scratch, receipts[first:end], parties[first:end], slot)
 	})
 	return runs
 }

@@ -53,7 +53,7 @@ func executeAndAdopt(node *chaintest.Node, slot chain.Slot, subs []*chain.SubBlo
 	header := node.Head().Header.Child()
 	header.Term = node.Head().Header.Term
 	header.Slot, header.Index, header.Closes = slot, node.Head().Header.Index+1, header.Part == chain.PartialsPerBlock
-	executed := node.ExecuteSubBlocks(node.Head(), 0, slot, subs, prepared)
+	executed, _ := node.ExecuteSubBlocks(node.Head(), 0, slot, subs, prepared)
 	header.Ancestors, header.Count, header.Receipts = executed.Header.Ancestors, executed.Header.Count, executed.Header.Receipts
 	header.Extension = executed.Header.Extension
 	header.Commit(chain.Hash{}, executed.Receipts, executed.Protocol())

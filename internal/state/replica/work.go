@@ -73,7 +73,7 @@ func (r *Writer) hashBase() *Chore {
 // mergeBlock's last steps hash the seconds that the ledger is about to forget, and make the index's rows for them.
 func (r *Writer) mergeBlock() *Chore {
 	closing, merged, closed := r.backlog.unmerged[0].layer, false, false
-	lock := bothLocks{&r.executing, &r.ledgerMu}
+	lock := r.ledgerLocks()
 	var rows map[chain.Expiry][]byte
 	var nodes []prints.Node
 	return &Chore{finish: func() { r.finishMerge(rows, nodes) }, step: func() (done bool) {
@@ -84,13 +84,16 @@ func (r *Writer) mergeBlock() *Chore {
 		case merged:
 			nodes, closed = r.ledger.Close(), true
 		case r.hurrying.Load():
-			merged = r.ledger.MergeQuickly(closing, &lock)
+			merged = r.ledger.MergeQuickly(closing, lock)
 		default:
-			merged = r.ledger.Merge(closing, &lock)
+			merged = r.ledger.Merge(closing, lock)
 		}
 		return false
 	}}
 }
+
+// ledgerLocks keeps out the readers and any execution.
+func (r *Writer) ledgerLocks() sync.Locker { return &bothLocks{&r.executing, &r.ledgerMu} }
 
 type bothLocks struct{ outer, inner sync.Locker }
 
@@ -119,8 +122,9 @@ func (r *Writer) finishMerge(indexRows map[chain.Expiry][]byte, nodes []prints.N
 		r.sweepTransfers()
 	}
 	// A reader must find each purchase in the ledger or in the index, so both change under the lock.
-	r.ledgerMu.Lock()
-	defer r.ledgerMu.Unlock()
+	lock := r.ledgerLocks()
+	lock.Lock()
+	defer lock.Unlock()
 	for _, bucket := range r.ledger.Forget() {
 		if bucket.Expiry != chain.Never {
 			r.store.PutShared(store.Purchases, uint64(bucket.Expiry), indexRows[bucket.Expiry])

@@ -1,0 +1,79 @@
+package ledger
+
+import (
+	"fmt"
+
+	"kestrel/chain"
+)
+
+// An OpenLayer is a partial block whose payments come a few at a time. Wherever they are cut, the layer is the same.
+// Between the calls, the ledger may merge its parent and the layers below that.
+type OpenLayer struct {
+	x *execution
+	// untouched is the layer before its first payment, on which all are tried.
+	untouched *Layer
+	count     int
+}
+
+// Begin opens a partial block on top of parent. It has room for so many payments, and makes more if it must.
+func (l Executor) Begin(parent *Layer, committee *chain.Committee, slot chain.Slot, room int) *OpenLayer {
+	x := idleExecutions.Get().(*execution)
+	x.ledger, x.layer, x.created = l.Ledger, parent.child(committee, l.past, slot, room), 0
+	x.begin(&noReceipt, &noPreview)
+	chain.CountHalt(x, parent.slot)
+	x.commit()
+	x.triedOn = x.terms()
+	return &OpenLayer{x: x, untouched: x.layer.untouched()}
+}
+
+// Execute is [Executor.Execute] for the next payments.
+func (o *OpenLayer) Execute(receipts []chain.Receipt, parties []Parties) {
+	_ = o.run(receipts, parties, func(i int, outcome chain.Outcome, reason chain.Reason) error {
+		receipts[i].Outcome, receipts[i].Reason = outcome, reason
+		return nil
+	})
+}
+
+// Verify is [Executor.Verify] for the next payments. After an error the layer is of no more use.
+func (o *OpenLayer) Verify(receipts []chain.Receipt, parties []Parties) error {
+	return o.run(receipts, parties, func(i int, outcome chain.Outcome, reason chain.Reason) error {
+		switch r := &receipts[i]; {
+		case outcome != r.Outcome:
+			return fmt.Errorf("%w: payment %d is %s, not %s", ErrFalseReceipt, o.count+i, outcome, r.Outcome)
+		case reason != r.Reason:
+			return fmt.Errorf("%w: payment %d is %s for %s, not %s", ErrFalseReceipt, o.count+i, outcome, reason, r.Reason)
+		}
+		return nil
+	})
+}
+
+// run reports each payment's result, and stops if that fails.
+func (o *OpenLayer) run(receipts []chain.Receipt, parties []Parties, report func(int, chain.Outcome, chain.Reason) error) (err error) {
+	x := o.x
+	if parties == nil {
+		parties = x.ledger.Resolve(nil, receipts)
+	}
+	x.layer.widenFilter(o.count + len(receipts))
+	x.previewAll(o.untouched, receipts, parties, func(first, end int) {
+		for i := first; i < end && err == nil; i++ {
+			if i%warmRun == 0 {
+				x.layer.warm(x.previews[i:min(i+warmRun, end)])
+			}
+			outcome, reason := x.execute(&receipts[i], &x.previews[i], uint32(o.count+i))
+			err = report(i, outcome, reason)
+		}
+	})
+	o.count += len(receipts)
+	return err
+}
+
+// Close ends the partial block.
+func (o *OpenLayer) Close() *Layer {
+	x, layer := o.x, o.x.layer
+	x.triedOn = x.terms() // Expiries are tried on the layer as it now is.
+	x.sweep(o.count)
+	x.release()
+	idleExecutions.Put(x)
+	o.x = nil
+	return layer
+}
