@@ -113,6 +113,11 @@ func (h *Header) Child() Header {
 	return child
 }
 
+// MayPrecede reports whether a child can have this slot.
+func (h *Header) MayPrecede(slot Slot) bool {
+	return h.Closes && slot > h.Slot || !h.Closes && slot == h.Slot
+}
+
 // Follows checks every rule that relates a header to its parent alone. Whoever holds the chain also checks Ancestors.
 func (h *Header) Follows(parent *Header) error {
 	want, broken := parent.Child(), ""

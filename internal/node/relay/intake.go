@@ -99,7 +99,7 @@ func (f *Follower) apply(from *uplink, message any) error {
 // takeFrame passes a new partial block on before it executes it, so that the executions down a path of the tree overlap.
 // The followers check the outcomes for themselves, as we are about to, before they show any.
 func (f *Follower) takeFrame(message frame) error {
-	f.chooser.PassOn = func() {
+	f.chooser.PassOn = func(replica.Decoded) {
 		// Only now is it certain that our followers can decode the message, and that its receipts are true.
 		f.server.frames.message(&message.Header, func() []byte { return message.encoded })
 		f.server.passOn(&message)

@@ -60,7 +60,7 @@ type Replica interface {
 type Chooser struct {
 	// PassOn, if set, is called just before a child of the head is executed, when all but its outcomes has been checked.
 	// Each head has only one such child, so a lying proposer cannot flood the tree with false ones.
-	PassOn func()
+	PassOn func(complete replica.Decoded)
 
 	replica Replica
 	// passedParent is the parent of the latest that was passed on.
@@ -101,7 +101,7 @@ func (c *Chooser) Frame(frame replica.Decoded) error {
 		}
 		if c.PassOn != nil && header.Parent != c.passedParent && c.replica.CheckLink(head, header) == nil {
 			c.passedParent = header.Parent
-			c.PassOn()
+			c.PassOn(frame)
 		}
 		return c.adopt(head, []replica.Decoded{frame}, header.Term)
 	}

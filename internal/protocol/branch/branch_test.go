@@ -185,7 +185,7 @@ func TestAMinorityLocksNothing(t *testing.T) {
 func TestAChildOfTheHeadIsPassedOnBeforeItIsShownButOnlyIfSignedAndLinked(t *testing.T) {
 	s := newScene(t)
 	var shownThen []uint64
-	s.chooser.PassOn = func() { shownThen = append(shownThen, s.reader.Tips().Shown.Seq) }
+	s.chooser.PassOn = func(replica.Decoded) { shownThen = append(shownThen, s.reader.Tips().Shown.Seq) }
 	resigned := func(edit func(replica.Decoded)) replica.Decoded {
 		frame := s.frame(s.old.Build(false, s.purchase()))
 		edit(frame)
@@ -228,7 +228,7 @@ func TestPostponedReceiptsAreCheckedBeforeTheyArePassedOn(t *testing.T) {
 	opens, honest, forged := s.postponed(s.old)
 	s.give(opens)
 	passedOn := 0
-	s.chooser.PassOn = func() { passedOn++ }
+	s.chooser.PassOn = func(replica.Decoded) { passedOn++ }
 	if err := s.chooser.Frame(forged); !errors.Is(err, chain.ErrMalformed) || errors.Is(err, branch.ErrDetached) || passedOn > 0 {
 		t.Fatalf("false receipts gave %v, and were passed on %d times", err, passedOn)
 	}
@@ -281,7 +281,7 @@ func TestARelayThatWithholdsCertificatesCannotGrowTheTailForEver(t *testing.T) {
 
 func TestAFalseSignerIsNotPassedOn(t *testing.T) {
 	s := newScene(t)
-	s.chooser.PassOn = func() { t.Error("it was passed on") }
+	s.chooser.PassOn = func(replica.Decoded) { t.Error("it was passed on") }
 	forged := s.old.Propose(s.purchase()).Frame
 	forged.Receipts = slices.Clone(forged.Receipts)
 	forged.Receipts[0].Signer[0]++

@@ -18,7 +18,12 @@ type Run struct {
 // NewRun encodes a run, by way of some scratch space.
 func NewRun(scratch *[]byte, receipts []chain.Receipt, parties []ledger.Parties, slot chain.Slot) Run {
 	*scratch = Append((*scratch)[:0], receipts, parties, slot)
-	run := Run{bytes.Clone(*scratch), len(*scratch)}
+	return RunOf(bytes.Clone(*scratch), receipts)
+}
+
+// RunOf returns the run from which these receipts were read.
+func RunOf(encoded []byte, receipts []chain.Receipt) Run {
+	run := Run{encoded, len(encoded)}
 	for i := range receipts {
 		if receipts[i].Enclosure() == nil {
 			run.referencesAt -= len(receipts[i].Reference)

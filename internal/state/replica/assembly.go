@@ -26,6 +26,8 @@ type assembly struct {
 	replica   *Reader
 	ancestors chain.Accumulator
 	layer     *ledger.OpenLayer
+	// room is about how many payments it will have.
+	room int
 
 	subs     []*chain.SubBlock
 	receipts []chain.Receipt
@@ -40,21 +42,24 @@ var idleLeafLists = sync.Pool{New: func() any { return new([]chain.Hash) }}
 
 // assemble begins a partial block that will have about so many payments.
 func (r *Writer) assemble(at site, room int) *assembly {
-	a := &assembly{site: at, replica: r.Reader, ancestors: at.parent.lineage()}
+	a := &assembly{site: at, replica: r.Reader, ancestors: at.parent.lineage(), room: room, receipts: []chain.Receipt{}}
 	a.layer = r.after(a.ancestors).Begin(at.parent.layer, at.committee, at.slot, room)
-	a.receipts, a.parties = make([]chain.Receipt, 0, room), make([]ledger.Parties, 0, room)
-	a.leaves = slices.Grow((*idleLeafLists.Get().(*[]chain.Hash))[:0], room)
 	return a
 }
 
 // grow adds room for so many payments, and returns where that begins.
 func (a *assembly) grow(payments int) (first int) {
-	first = len(a.receipts)
-	a.receipts, a.parties, a.leaves = longer(a.receipts, payments), longer(a.parties, payments), longer(a.leaves, payments)
+	if first = len(a.receipts); a.leaves == nil {
+		a.leaves = (*idleLeafLists.Get().(*[]chain.Hash))[:0]
+	}
+	a.receipts, a.parties, a.leaves = longer(a.receipts, payments, a.room), longer(a.parties, payments, a.room), longer(a.leaves, payments, a.room)
 	return first
 }
 
-func longer[T any](list []T, by int) []T { return slices.Grow(list, by)[:len(list)+by] }
+// longer adds so many items to a list, and leaves it room for at least so many in all.
+func longer[T any](list []T, by, room int) []T {
+	return slices.Grow(list, max(by, room-len(list)))[:len(list)+by]
+}
 
 // addReceipts executes all the payments, and keeps the list.
 func (a *assembly) addReceipts(receipts []chain.Receipt) {
@@ -81,30 +86,58 @@ func (a *assembly) addSubBlocks(subs []*chain.SubBlock, prepared []Prepared) {
 	a.layer.Execute(a.receipts[begin:], a.parties[begin:])
 }
 
-// foldShares finds the roots of the first so many shares.
-func (a *assembly) foldShares(shares int) {
+// addDecoded checks the outcomes of the next receipts, given all so far. It keeps the lists, and does not change them.
+func (a *assembly) addDecoded(f Decoded) error {
+	first := len(a.receipts)
+	if first == 0 || &a.receipts[0] == &f.Receipts[0] {
+		a.receipts = f.Receipts
+	} else { // Its own are the ones that it has checked.
+		a.receipts = append(a.receipts, f.Receipts[first:]...)
+	}
+	a.parties, a.roots = longer(a.parties, len(a.receipts)-first, a.room), f.roots
+	if f.parties != nil {
+		copy(a.parties[first:], f.parties[first:])
+	}
+	if f.runs != nil {
+		a.runs = f.runs
+	}
+	receipts, parties := a.receipts[first:], a.parties[first:]
+	a.replica.inShares(len(receipts), func(_, first, end int) { a.replica.ledger.Complete(parties[first:end], receipts[first:end]) })
+	return a.layer.Verify(receipts, parties)
+}
+
+// foldShares finds the roots of the shares of the first so many payments.
+func (a *assembly) foldShares(payments int) {
 	done := len(a.roots)
-	a.roots = longer(a.roots, shares-done)
-	a.replica.sideBySide(shares-done, func(i int) {
-		first := (done + i) * shareLength
-		end := min(first+shareLength, len(a.receipts))
-		a.roots[done+i] = a.part(first, end).fold(a.receipts[first:end])
-	})
+	a.roots = longer(a.roots, shareCount(payments)-done, 0)
+	a.replica.sharesFrom(done, payments, func(share, first, end int) { a.roots[share] = a.part(first, end).fold(a.receipts[first:end]) })
 }
 
 // settleShares does all that can be done for the full shares, whatever follows them.
 func (a *assembly) settleShares() {
-	a.foldShares(len(a.receipts) / shareLength)
-	a.runs = a.replica.appendRuns(a.runs, a.receipts[:len(a.roots)*shareLength], a.parties, a.slot)
+	full := len(a.receipts) / shareLength * shareLength
+	a.foldShares(full)
+	a.runs = a.replica.appendRuns(a.runs, a.receipts[:full], a.parties, a.slot)
 }
 
-// finish is the assembly's last use.
+// offer lets the node's followers have the runs so far.
+func (a *assembly) offer() {
+	a.replica.Ahead.offer(Beginning{Parent: a.parent.Header.Hash, Seq: a.parent.Header.Seq + 1, Slot: a.slot, Runs: a.runs})
+}
+
+// finish is close for payments whose outcomes were not known. It also sets the header's Count and Receipts.
 func (a *assembly) finish() *Executed {
-	a.foldShares(shareCount(len(a.receipts)))
+	a.foldShares(len(a.receipts))
 	idleLeafLists.Put(new(a.leaves))
+	executed := a.close()
+	executed.Header.Count, executed.Header.Receipts = uint32(len(a.receipts)), chain.Fold(a.roots)
+	return executed
+}
+
+// close is the assembly's last use. Of the header it sets only Ancestors and Extension.
+func (a *assembly) close() *Executed {
 	executed := &Executed{layer: a.layer.Close(), parties: a.parties, runs: a.runs, ancestors: a.ancestors}
 	executed.governance, executed.Receipts = executed.layer.Governance(), a.receipts
-	executed.Header.Ancestors, executed.Header.Count, executed.Header.Receipts = a.ancestors.Root(), uint32(len(a.receipts)), chain.Fold(a.roots)
-	executed.Header.Extension = a.replica.commitToSlices(a.parent, executed)
+	executed.Header.Ancestors, executed.Header.Extension = a.ancestors.Root(), a.replica.commitToSlices(a.parent, executed)
 	return executed
 }

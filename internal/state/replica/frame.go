@@ -16,10 +16,11 @@ var be = binary.BigEndian
 // AppendFrame appends a frame of this chain in the compact form that disks and relays use. It leaves out what the
 // reader can work out: ids, and the addresses of accounts that existed before the frame, which it gives by number.
 func (bs *Blocks) AppendFrame(b []byte, f *chain.Frame) []byte {
-	return receiptblock.AppendJoined(f.Header.Append(b), bs.runsOf(f))
+	return receiptblock.AppendJoined(f.Header.Append(b), bs.Runs(f))
 }
 
-func (bs *Blocks) runsOf(f *chain.Frame) []receiptblock.Run {
+// Runs returns the encoding of a frame's receipts.
+func (bs *Blocks) Runs(f *chain.Frame) []receiptblock.Run {
 	for _, e := range bs.published.Load().entries {
 		if &e.Frame == f && e.runs != nil {
 			return e.runs
@@ -58,10 +59,15 @@ type Decoded struct {
 	// postponed is the encoding of the receipts that Complete has yet to read, in runs of so many.
 	postponed []byte
 	runLength int
+	// unread takes their place in a frame from [InRuns].
+	unread [][]byte
+	// roots are those of the receipts' shares, and runs is their encoding if they came in runs.
+	roots []chain.Hash
+	runs  []receiptblock.Run
 }
 
 // Postponed reports whether the frame is still without its receipts.
-func (d Decoded) Postponed() bool { return d.postponed != nil }
+func (d Decoded) Postponed() bool { return d.postponed != nil || d.unread != nil }
 
 // DecodeFrame reads what AppendFrame wrote, and checks the receipts against the header unless that has to be postponed.
 // It checks neither the signature nor the outcomes, and does not keep data.
@@ -79,6 +85,8 @@ func (bs *Blocks) DecodeFrame(data []byte) (Decoded, error) {
 func (r *Writer) Complete(parent *Executed, frame Decoded) (Decoded, error) {
 	if !frame.Postponed() {
 		return frame, nil
+	} else if frame.unread != nil {
+		return r.completeRuns(parent, frame)
 	}
 	frame, err := r.decode(parent, &frame.Header, frame.postponed, frame.runLength)
 	if err == nil && frame.Postponed() {
@@ -105,39 +113,43 @@ func (bs *Blocks) decode(parent *Executed, h *chain.Header, data []byte, runLeng
 	if err := d.Finish(); err != nil {
 		return Decoded{}, err
 	}
-	decoded, root := Decoded{Frame: f, parties: parties}, chain.Hash{}
-	if named {
-		root, named = bs.identify(parent, decoded)
-	}
-	if !named {
+	decoded := Decoded{Frame: f, parties: parties, roots: make([]chain.Hash, shareCount(count))}
+	if !named || !bs.identify(parent, decoded, 0) {
 		return Decoded{Frame: &chain.Frame{Header: *h}, postponed: slices.Clone(data), runLength: runLength}, nil
 	}
-	if root != h.Receipts {
-		return Decoded{}, fmt.Errorf("%w: the receipts of partial block %d differ from its header", chain.ErrMalformed, h.Seq)
-	}
-	if committee := bs.Network().CommitteeOf(h.Term.Epoch()); committee != nil { // Otherwise the header is refused.
-		if err := h.CheckCommitments(f.Receipts, committee.Version()); err != nil {
-			return Decoded{}, err
-		}
+	if err := bs.checkReceipts(decoded); err != nil {
+		return Decoded{}, err
 	}
 	return decoded, nil
 }
 
-// identify sets the addresses and ids of receipts that have been read, and returns their root. It reports whether it knew every account's number.
-func (bs *Blocks) identify(parent *Executed, f Decoded) (root chain.Hash, named bool) {
+// checkReceipts fails unless the receipts that have been identified are those of the header.
+func (bs *Blocks) checkReceipts(f Decoded) error {
+	h := &f.Header
+	if chain.Fold(slices.Clone(f.roots)) != h.Receipts {
+		return fmt.Errorf("%w: the receipts of partial block %d differ from its header", chain.ErrMalformed, h.Seq)
+	}
+	if committee := bs.Network().CommitteeOf(h.Term.Epoch()); committee != nil { // Otherwise the header is refused.
+		return h.CheckCommitments(f.Receipts, committee.Version())
+	}
+	return nil
+}
+
+// identify sets the addresses and ids of receipts that have been read, and their roots, from a share on. It reports whether it knew every account's number.
+func (bs *Blocks) identify(parent *Executed, f Decoded, firstShare int) (named bool) {
 	var unknown atomic.Bool
-	root = bs.rootInShares(len(f.Receipts), func(first, end int) chain.Hash {
+	bs.sharesFrom(firstShare, len(f.Receipts), func(share, first, end int) {
 		receipts := f.Receipts[first:end]
 		if unknown.Load() || !bs.name(parent, receipts, f.parties[first:end]) {
 			unknown.Store(true)
-			return chain.Hash{}
+			return
 		}
 		chain.Identify(receipts, bs.genesis.Network.ID)
 		leaves := idleLeaves.Get().(*[shareLength]chain.Hash)
 		defer idleLeaves.Put(leaves)
-		return chain.Fold(chain.AppendLeaves(leaves[:0], receipts))
+		f.roots[share] = chain.Fold(chain.AppendLeaves(leaves[:0], receipts))
 	})
-	return root, !unknown.Load()
+	return !unknown.Load()
 }
 
 // readReceipts is receiptblock.Reader.Read with the accounts of parent, or if that is nil of the final block.

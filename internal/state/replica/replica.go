@@ -111,12 +111,14 @@ type Reader struct {
 	Snapshots *Snapshots
 	Absences  *Absences
 	Slices    *Slices
+	Ahead     Ahead
 
 	proofs proofQueue
 }
 
 func newReader(f *folder) *Reader {
 	r := &Reader{Blocks: &Blocks{Chain: newChain(f)}}
+	r.Ahead.offer(Beginning{})
 	r.Feed = newFeed(r.Chain, r.frame)
 	r.Payments = &Payments{folder: f, blocks: r.Blocks, feed: r.Feed, finalRecord: r.RecordsAt(chain.Final)}
 	r.Bodies = &Bodies{folder: f, blocks: r.Blocks}
@@ -137,6 +139,7 @@ type Writer struct {
 	executing sync.Mutex
 	hurrying  atomic.Bool
 
+	streamed streamed
 	backlog  backlog
 	download Download
 	indexed  uint64 // see progress
@@ -193,18 +196,15 @@ func (r *Writer) VerifyDecoded(parent *Executed, frame Decoded) (*Executed, erro
 	}
 	r.executing.Lock()
 	defer r.executing.Unlock()
-	parties := make([]ledger.Parties, len(frame.Receipts))
-	copy(parties, frame.parties)
-	r.inShares(len(parties), func(_, first, end int) { r.ledger.Complete(parties[first:end], frame.Receipts[first:end]) })
-	ancestors := parent.lineage()
-	layer, err := r.after(ancestors).Verify(parent.layer, committee, frame.Header.Slot, frame.Receipts, parties)
-	if err != nil {
+	a := r.streamedFor(site{parent, committee, frame.Header.Slot}, frame)
+	if err := a.addDecoded(frame); err != nil {
 		return nil, fmt.Errorf("partial block %d: %w", frame.Header.Seq, err)
 	}
-	executed := &Executed{Frame: *frame.Frame, governance: layer.Governance(), layer: layer, parties: parties, ancestors: ancestors}
-	if err := r.checkSlices(parent, executed); err != nil {
-		return nil, err
+	executed := a.close()
+	if executed.Header.Extension != frame.Header.Extension {
+		return nil, fmt.Errorf("%w: the slices of partial block %d differ from its header", ledger.ErrFalseReceipt, frame.Header.Seq)
 	}
+	executed.Header = frame.Header
 	return executed, nil
 }
 

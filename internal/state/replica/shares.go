@@ -16,14 +16,15 @@ func shareCount(payments int) int { return (payments + shareLength - 1) / shareL
 
 // inShares calls work for each share of so many payments.
 func (f *folder) inShares(payments int, work func(share, first, end int)) {
-	f.sideBySide(shareCount(payments), func(i int) { work(i, i*shareLength, min((i+1)*shareLength, payments)) })
+	f.sharesFrom(0, payments, work)
 }
 
-// rootInShares returns the root of a receipts tree, given that of each share.
-func (f *folder) rootInShares(payments int, subtree func(first, end int) chain.Hash) chain.Hash {
-	roots := make([]chain.Hash, shareCount(payments))
-	f.inShares(payments, func(share, first, end int) { roots[share] = subtree(first, end) })
-	return chain.Fold(roots)
+// sharesFrom is inShares without the first so many shares.
+func (f *folder) sharesFrom(skipped, payments int, work func(share, first, end int)) {
+	f.sideBySide(shareCount(payments)-skipped, func(i int) {
+		share := skipped + i
+		work(share, share*shareLength, min((share+1)*shareLength, payments))
+	})
 }
 
 // These hold room for the work on one share.

@@ -18,7 +18,7 @@ import (
 
 // crowdedNetwork has so many accounts without keys. One in 25 can afford nothing.
 func crowdedNetwork(t testing.TB, count int) *chaintest.Network {
-	network, accounts := chaintest.NewNetwork(1, 0, firstSlot), make([]chain.Account, count)
+	network, accounts := chaintest.NewNetworkIn(chain.LatestProtocol, 1, 0, firstSlot), make([]chain.Account, count)
 	for i := range accounts {
 		accounts[i] = chain.Account{Address: laterAddress(i), Balance: 1 + chain.Amount(i%25)*chain.Unit}
 	}

@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"kestrel/chain"
-	"kestrel/internal/state/ledger"
 	"kestrel/internal/state/slicing"
 )
 
@@ -14,14 +13,6 @@ func (f *folder) commitToSlices(parent, executed *Executed) (extension chain.Has
 		extension, executed.homes = parent.homes.Commit(executed.layer.Seq(), executed.Receipts, f.sideBySide)
 	}
 	return extension
-}
-
-// checkSlices is commitToSlices for a partial block that came with its header.
-func (f *folder) checkSlices(parent, executed *Executed) error {
-	if f.commitToSlices(parent, executed) != executed.Header.Extension {
-		return fmt.Errorf("%w: the slices of partial block %d differ from its header", ledger.ErrFalseReceipt, executed.Header.Seq)
-	}
-	return nil
 }
 
 // Slices cuts the shown chain for the nodes that follow only some accounts.

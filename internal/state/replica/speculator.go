@@ -13,7 +13,7 @@ const speculationStep = 8 * shareLength
 // A Speculator executes the beginning of the head's child before that has a header, so that little is left to do at the beat.
 // The Writer says what it expects, and any goroutine takes the steps.
 //
-// The result is only a cache. Nothing of it is shown or stored, and it serves only a partial block that begins with the very same payments.
+// The result is only a cache. Nothing of it is shown or stored, though [Ahead] passes it on, and it serves only a partial block that begins with the very same payments.
 type Speculator struct {
 	writer   *Writer
 	expected atomic.Pointer[expectation]
@@ -64,7 +64,10 @@ func (s *Speculator) Step() (payments int) {
 		payments += len(e.subs[end].Payments)
 	}
 	a.addSubBlocks(e.subs[first:end], e.prepared[first:end])
-	a.settleShares()
+	if settled := len(a.runs); len(a.receipts) >= settled*runLength+shareLength {
+		a.settleShares()
+		a.offer()
+	}
 	if end == len(e.subs) {
 		s.expected.CompareAndSwap(e, nil)
 	}
