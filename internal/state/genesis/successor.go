@@ -74,6 +74,15 @@ func LoadNetwork(dir string) (*chain.Network, error) {
 	return network, nil
 }
 
+// LoadTerms is LoadNetwork for a node without a ledger. The result has no Opening.
+func LoadTerms(dir string) (*Genesis, error) {
+	network, err := LoadNetwork(dir)
+	if err != nil {
+		return nil, fmt.Errorf("genesis in %s: %w", dir, err)
+	}
+	return &Genesis{Network: network}, nil
+}
+
 // loadSuccessor completes a folder's genesis, of which only the opening accounts have been read.
 func (g *Genesis) loadSuccessor(dir string) (*Genesis, error) {
 	network, err := LoadNetwork(dir)

@@ -143,6 +143,16 @@ func (ep *Epochs) Learn(proofs ...*chain.EpochProof) error {
 	}
 }
 
+// LearnBegun is Learn for what ForReaders returns at another node. It refuses a restart that has not begun:
+// the chain may have gone on without that, and a node never forgets an epoch.
+func (ep *Epochs) LearnBegun(proofs chain.EpochProofs, beginning *chain.Certificate) error {
+	known := ep.network()
+	if next, err := known.Follow(proofs...); err == nil && next.Epoch > known.Epoch && !next.HasBegun(beginning) {
+		return errors.New("nothing shows that the restart has begun")
+	}
+	return ep.Learn(proofs...)
+}
+
 var errSuperseded = errors.New("the node has learned of other epochs meanwhile")
 
 // adopt replaces what is known. The consensus loop needs the same mutex, so no signature is checked under it.

@@ -9,6 +9,7 @@ import (
 	"kestrel/chain"
 	"kestrel/internal/state/ledger"
 	"kestrel/internal/state/receiptblock"
+	"kestrel/internal/state/slicing"
 )
 
 var be = binary.BigEndian
@@ -64,6 +65,8 @@ type Decoded struct {
 	// roots are those of the receipts' shares, and runs is their encoding if they came in runs.
 	roots []chain.Hash
 	runs  []receiptblock.Run
+	// cut is set by [Sliced.DecodeCut].
+	cut *slicing.Cut
 }
 
 // Postponed reports whether the frame is still without its receipts.

@@ -52,6 +52,9 @@ func shorter(a, b uint64) bool { return a != 0 && (b == 0 || a < b) }
 // confirmed is the shortest retention that the operator has agreed to, in blocks, or 0.
 func CheckPurpose(s *store.Store, o Options, confirmed uint64) error {
 	r, now := newReader(&folder{store: s}), o.purpose()
+	if s.HasRows(store.SlicedBase) {
+		return fmt.Errorf("%w: it is a sliced node's", ErrPurpose)
+	}
 	before, err := load[purpose](r.folder, store.Purpose, purposeRow)
 	if err != nil || !s.HasRows(store.Headers) {
 		return cmp.Or(err, s.Err())

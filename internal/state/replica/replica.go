@@ -89,6 +89,8 @@ type Executed struct {
 	parties []ledger.Parties
 	// runs is that encoding, which is whole once the frame is adopted. Frames that were loaded from the disk have none.
 	runs []receiptblock.Run
+	// cut is all that a [Sliced] chain has of the partial block.
+	cut *slicing.Cut
 	// ancestors covers the partial blocks before this one.
 	ancestors chain.Accumulator
 }

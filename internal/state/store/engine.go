@@ -75,6 +75,14 @@ const (
 // Seconds holds the nodes of the tree that proofs of absence climb.
 const Seconds Table = 80
 
+// The tables of a sliced node.
+const (
+	// Cuts holds, by seq, the node's receipts of a partial block, with the proof that they are all.
+	Cuts Table = 90 + iota
+	// SlicedBase has a row for the start of the history, and one for the succession of the operators.
+	SlicedBase
+)
+
 // The tables about the folder itself.
 const (
 	// uploads has the hash and the size of each volume that a bucket holds, by its number.
