@@ -70,6 +70,7 @@ type Role string
 const (
 	RoleValidator Role = "validator"
 	RoleReader    Role = "reader"
+	RoleSliced    Role = "sliced"
 )
 
 // Status describes a node and its view of the chain.

@@ -34,7 +34,7 @@ var texts = map[reflect.Type]object{
 	reflect.TypeFor[chain.Rights]():      {"type": []string{"array", "null"}, "items": oneOf("What a key may do.", strings.Split(chain.AllRights.String(), ",")...)},
 	reflect.TypeFor[chain.Period]():      {"oneOf": []object{{"type": "integer"}, {"const": "month"}}, "description": "How often a budget starts afresh, in seconds."},
 	reflect.TypeFor[api.Sum]():           pattern("^-?[0-9]+$", "A count of millionths, of any size."),
-	reflect.TypeFor[api.Role]():          oneOf("What kind of program a node is.", api.RoleValidator, api.RoleReader),
+	reflect.TypeFor[api.Role]():          oneOf("What kind of program a node is.", api.RoleValidator, api.RoleReader, api.RoleSliced),
 	reflect.TypeFor[api.Retry]():         oneOf("Whether and how to try again.", api.RetryNever, api.RetryLater, api.RetryElsewhere),
 	reflect.TypeFor[api.Scope]():         oneOf("A no that covers every copy of a purchase, for good. Only this makes it safe to pay afresh.", api.ScopePurchase),
 	reflect.TypeFor[api.State](): oneOf("What a node knows of a purchase.", api.StateAccepted, api.StatePending,

@@ -58,7 +58,16 @@ type nodeFlags struct {
 // lastingErrors are those that starting the node again cannot cure.
 var lastingErrors = []error{daemon.ErrSettings, store.ErrWrongChain, store.ErrNewerFormat, store.ErrOlderFormat, replica.ErrPurpose, replica.ErrOutdated, replica.ErrAbandoned, syscall.ENOTDIR}
 
-func (f *nodeFlags) run(ctx context.Context, retain time.Duration, node func(context.Context, daemon.Settings) error) (err error) {
+func (f *nodeFlags) run(ctx context.Context, retain time.Duration, node func(context.Context, daemon.Settings) error) error {
+	load := genesis.Load
+	if f.ShareGenesis {
+		load = genesis.LoadShared
+	}
+	return f.runOn(ctx, load, retain, node)
+}
+
+// runOn is run with a way to load the genesis.
+func (f *nodeFlags) runOn(ctx context.Context, load func(dir string) (*genesis.Genesis, error), retain time.Duration, node func(context.Context, daemon.Settings) error) (err error) {
 	log, queue := openLog(os.Stderr, f.LogFormat, f.LogLevel)
 	defer queue.Flush()
 	s := daemon.Settings{Data: f.Data, Retain: retain, RelayTo: f.RelayTo, Limits: f.Limits, Log: log}
@@ -71,10 +80,6 @@ func (f *nodeFlags) run(ctx context.Context, retain time.Duration, node func(con
 	s.Trusted, s.ConfirmRetain = f.Trusted, f.ConfirmRetain
 	if s.Access, err = f.access(); err != nil {
 		return wrongSettings(err)
-	}
-	load := genesis.Load
-	if f.ShareGenesis {
-		load = genesis.LoadShared
 	}
 	if s.Genesis, err = load(f.Genesis); err != nil {
 		return wrongSettings(err)

@@ -60,6 +60,7 @@ type OperatorCommands struct {
 	Token      tokenCommand      `cmd:"" group:"Operators" help:"Make a token or a login, for nodes and indexes that keep accounts private."`
 	Validator  validatorCommand  `cmd:"" group:"Operators" help:"Run a validator."`
 	Reader     readerCommand     `cmd:"" group:"Operators" help:"Run a read node."`
+	Sliced     slicedCommand     `cmd:"" group:"Operators" help:"Run a small read node that follows only some homes' payments."`
 	Resume     resumeCommand     `cmd:"" group:"Operators" help:"Begin a new chain, or resume one whose validators cannot prove their disks."`
 	Anchor     anchorCommand     `cmd:"" group:"Operators" help:"Make or show the anchor by which a validator proves its disk."`
 	Disk       diskCommand       `cmd:"" group:"Operators" help:"Say that a validator's disk is no longer current."`

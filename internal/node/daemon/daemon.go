@@ -19,7 +19,6 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
-	"kestrel/internal/limit"
 	"kestrel/internal/node/backfill"
 	"kestrel/internal/node/monitor"
 	"kestrel/internal/node/parallel"
@@ -89,14 +88,10 @@ func (s *Settings) Now() time.Time {
 	return s.WallClock()
 }
 
-// A Daemon is a node with its data folder open.
+// A Daemon is a full node with its data folder open.
 type Daemon struct {
-	Store   *store.Store
+	Shell
 	Replica *replica.Writer
-	Metrics *prometheus.Registry
-
-	settings Settings
-	reads    diskReads
 }
 
 // Open opens the data folder, and calls load, if there is one, for the role's own rows. Data
@@ -116,11 +111,9 @@ func Open(s Settings, options replica.Options, load func(*Daemon) error) (*Daemo
 		d, err = open(s, rebuilding, load)
 	}
 	if errors.Is(err, store.ErrCorrupt) {
-		aside, failure := store.SetAside(s.Data)
-		if failure != nil {
-			return nil, fmt.Errorf("%w; setting it aside failed: %w", err, failure)
+		if err := SetAside(s, err); err != nil {
+			return nil, err
 		}
-		s.Log.Warn("starting again with an empty store", "cause", err, "old_data", aside)
 		d, err = open(s, options, load)
 	}
 	if err != nil {
@@ -130,10 +123,18 @@ func Open(s Settings, options replica.Options, load func(*Daemon) error) (*Daemo
 	if err := d.Store.LostEnd(); err != nil {
 		s.Log.Error("the data folder has lost its latest writes, and counts as an older copy; check the disk, and do not resume a chain from it", "error", err)
 	}
-	d.Metrics = newMetrics(d)
-	d.Metrics.MustRegister(s.Collectors...)
-	d.Metrics.MustRegister(d.sealMetrics()...)
+	d.watch(d.Replica.Chain)
 	return d, nil
+}
+
+// SetAside moves damaged data out of the way, so that the node can start as if it had none.
+func SetAside(s Settings, damage error) error {
+	aside, err := store.SetAside(s.Data)
+	if err != nil {
+		return fmt.Errorf("%w; setting it aside failed: %w", damage, err)
+	}
+	s.Log.Warn("starting again with an empty store", "cause", damage, "old_data", aside)
+	return nil
 }
 
 func blocksIn(d time.Duration) uint64 {
@@ -141,7 +142,7 @@ func blocksIn(d time.Duration) uint64 {
 }
 
 func open(s Settings, options replica.Options, load func(*Daemon) error) (d *Daemon, err error) {
-	d = &Daemon{settings: s}
+	d = &Daemon{Shell: Shell{settings: s}}
 	if s.Refill != nil {
 		if err := s.Refill(); err != nil {
 			return nil, err
@@ -206,7 +207,7 @@ func (d *Daemon) Serve(ctx context.Context, role Role) error {
 	if d.settings.Trace != nil {
 		go d.traceShown(ctx)
 	}
-	s, timed := &d.settings, newStopwatch(role.Node, d.Replica.Blocks, d.Replica.Payments, d.Metrics)
+	timed := newStopwatch(role.Node, d.Replica.Blocks, d.Replica.Payments, d.Metrics)
 	mount := map[string]http.Handler{relay.Path: role.Relay, backfill.Path: role.Relay.OnlyFollowers(role.Backfill)}
 	var checked func() bool
 	if !role.Backfill.OnlyRepairs {
@@ -229,24 +230,12 @@ func (d *Daemon) Serve(ctx context.Context, role Role) error {
 		}, func() float64 { return float64(lost()) }))
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { d.reportForks(ctx); return nil })
-	group.Go(func() error { d.reportEpochs(ctx); return nil })
-	group.Go(func() error { d.reportSeals(ctx, role.Node); return nil })
-	progress := newProgress(s.Log, role.Explain, d.Metrics)
-	group.Go(func() error { d.reportProgress(ctx, progress, role.Node); return nil })
 	group.Go(func() error { timed.run(ctx); return nil })
-	if s.MetricsListener != nil {
-		mux := http.NewServeMux()
-		mux.Handle("/metrics", rpc.MetricsHandler(d.Metrics))
-		group.Go(func() error { return servePrivately(ctx, s.MetricsListener, mux) })
-	}
 	group.Go(func() error {
-		return rpc.Serve(ctx, s.Listener, rpc.Config{
-			Absent: role.Absent, Shed: role.Shed, Step: role.Step,
-			Role: role.Name, Genesis: s.Genesis, Replica: d.Replica.Reader, Node: timed, Log: s.Log, Metrics: d.Metrics,
-			Limits: d.limits(limit.OpenFiles()), Access: s.Access, OldestProtocol: s.OldestProtocol, PrivateMetrics: s.MetricsListener != nil,
-			SubBlocks: role.SubBlocks, Kept: role.Kept, NextNonce: role.NextNonce, Voter: role.Voter, Reports: role.Reports, Checked: checked, Mount: mount, Now: s.Now,
-			Slices: d.sliceFeed(&role),
+		return d.ServeAPI(ctx, role.Explain, rpc.Config{
+			Role: role.Name, Replica: d.Replica.Reader, Node: timed, Absent: role.Absent, Shed: role.Shed, Step: role.Step,
+			SubBlocks: role.SubBlocks, Kept: role.Kept, NextNonce: role.NextNonce, Voter: role.Voter, Reports: role.Reports, Checked: checked, Mount: mount,
+			Slices: d.SliceFeed(role.Name, d.Replica.Feed, slicefeed.NewFull(d.Replica.Reader, role.Relay.SliceStatus)),
 		})
 	})
 	return group.Wait()
@@ -258,27 +247,4 @@ func missing(r *replica.Reader, health rpc.Health, checked bool) uint64 {
 		return max(r.History.Missing(), 1)
 	}
 	return r.History.Missing()
-}
-
-// limits returns the settings' limits, lowered to fit the limit on open files.
-func (d *Daemon) limits(files uint64) rpc.Limits {
-	limits, lowered := d.settings.Limits.WithinFiles(files)
-	if lowered {
-		d.settings.Log.Warn("taking fewer connections than --limit-connections, because of the limit on open files", "connections", limits.Connections, "files", files)
-	}
-	return limits
-}
-
-// Close makes all that was committed durable, and releases the data folder.
-func (d *Daemon) Close() error {
-	var err error
-	if d.Store.Err() == nil { // otherwise the writer has reported it
-		err = d.Store.Sync()
-	}
-	closing := d.Store.Close()
-	store.NoteFailedRead(d.settings.Data, errors.Join(d.Store.Err(), closing))
-	if errors.Is(errors.Join(d.Store.Err(), closing), store.ErrCorrupt) {
-		err = errors.Join(err, store.Suspect(d.settings.Data))
-	}
-	return errors.Join(err, closing)
 }

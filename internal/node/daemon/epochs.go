@@ -10,9 +10,9 @@ import (
 )
 
 // reportEpochs logs each epoch that the node learns of, and whatever keeps it from following the latest, until the context ends.
-func (d *Daemon) reportEpochs(ctx context.Context) {
+func (d *Shell) reportEpochs(ctx context.Context) {
 	for reported := chain.Epoch(0); ctx.Err() == nil; {
-		network, superseded := d.Replica.WatchNetwork()
+		network, superseded := d.chain.WatchNetwork()
 		if restart := network.LastRestart(); restart != nil && restart.Epoch > reported {
 			d.settings.Log.Warn("the operators have restarted the chain after this partial block",
 				"epoch", restart.Epoch, "seq", restart.Base.Seq, "block", restart.Base.Block, "hash", restart.Base.Hash)
@@ -21,7 +21,7 @@ func (d *Daemon) reportEpochs(ctx context.Context) {
 			facts := []any{"epoch", network.Epoch, "validators", network.Members(), "protocol", network.Protocol, "after_block", network.Base.Block}
 			d.settings.Log.Info("an epoch has begun", append(facts, describeEdits(network.EditsAfter(reported))...)...)
 		}
-		if obstacle := d.Replica.Epochs.Obstacle(); obstacle != nil {
+		if obstacle := d.chain.Epochs.Obstacle(); obstacle != nil {
 			d.settings.Log.Error(obstacle.Error())
 		}
 		reported = network.Epoch

@@ -16,10 +16,10 @@ const forkReminder = time.Minute
 const forkPoll = time.Second
 
 // reportForks logs the fork that halts the node, and each that is only on record, until the context ends.
-func (d *Daemon) reportForks(ctx context.Context) {
-	forks, halted := d.Replica.Forks(), rate.Sometimes{Interval: forkReminder}
+func (d *Shell) reportForks(ctx context.Context) {
+	forks, halted := d.chain.Forks(), rate.Sometimes{Interval: forkReminder}
 	report := func(message string, fork *chain.Fork) {
-		d.settings.Log.Error(message+"; see 'A fork' in docs/recovery.md", "seq", fork.Seq(), "first", fork.First.Hash, "second", fork.Second.Hash, "locked", d.Replica.Tips().Locked.Seq)
+		d.settings.Log.Error(message+"; see 'A fork' in docs/recovery.md", "seq", fork.Seq(), "first", fork.First.Hash, "second", fork.Second.Hash, "locked", d.chain.Tips().Locked.Seq)
 	}
 	for noted, more := 0, true; more; {
 		more = wait.For(ctx, forkPoll)

@@ -17,7 +17,7 @@ import (
 var syncBuckets = []float64{0.0005, 0.001, 0.002, 0.004, 0.008, 0.016, 0.032, 0.05, 0.064, 0.128, 0.256, 0.512, 1.024, 2.048}
 
 // newMetrics returns a registry with the metrics of the process, the disk and the chain.
-func newMetrics(d *Daemon) *prometheus.Registry {
+func newMetrics(d *Shell) *prometheus.Registry {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(version.Collector(), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	register := promauto.With(registry)
@@ -25,19 +25,19 @@ func newMetrics(d *Daemon) *prometheus.Registry {
 		register.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(read()) })
 	}
 	gauge("kestrel_final_block", "The number of the latest final block.",
-		func() uint64 { return d.Replica.Tips().Final.Block })
+		func() uint64 { return d.chain.Tips().Final.Block })
 	gauge("kestrel_unlocked_partials", "Partial blocks that are shown and not yet locked.",
-		func() uint64 { tips := d.Replica.Tips(); return tips.Shown.Seq - tips.Locked.Seq })
+		func() uint64 { tips := d.chain.Tips(); return tips.Shown.Seq - tips.Locked.Seq })
 	gauge("kestrel_epoch", "The latest epoch that the node knows of. It rises with each change of the validators.",
-		func() uint64 { return uint64(d.Replica.Network().Epoch) })
+		func() uint64 { return uint64(d.chain.Network().Epoch) })
 	gauge("kestrel_forked", "1 while the node is halted, because it holds two conflicting certificates.", func() uint64 {
-		if d.Replica.Forks().Open() != nil {
+		if d.chain.Forks().Open() != nil {
 			return 1
 		}
 		return 0
 	})
 	gauge("kestrel_past_forks", "Forks that the node holds evidence of, and that are too old to halt it.",
-		func() uint64 { return uint64(len(d.Replica.Forks().Noted())) })
+		func() uint64 { return uint64(len(d.chain.Forks().Noted())) })
 	gauge("kestrel_disk_free_bytes", "Room left on the data folder's disk, or 0 if it cannot be read.",
 		d.reads.gauge(func() uint64 { return freeBytes(d.settings.Data) }, func(last uint64) uint64 { return last }))
 	syncs := register.NewHistogram(prometheus.HistogramOpts{

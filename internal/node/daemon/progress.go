@@ -83,10 +83,10 @@ func (p *progress) date(health rpc.Health, final *chain.Header) {
 }
 
 // reportProgress runs until the context ends. It is silent while reportFork or reportEpochs says what has stopped the node.
-func (d *Daemon) reportProgress(ctx context.Context, p *progress, node rpc.Node) {
+func (d *Shell) reportProgress(ctx context.Context, p *progress, node rpc.Node) {
 	for wait.For(ctx, monitor.Interval) {
-		if d.Replica.Forks().Open() == nil && d.Replica.Epochs.Obstacle() == nil {
-			health, final := node.Health(), d.Replica.Tips().Final
+		if d.chain.Forks().Open() == nil && d.chain.Epochs.Obstacle() == nil {
+			health, final := node.Health(), d.chain.Tips().Final
 			p.observe(time.Now(), health, final.Block)
 			p.date(health, &final)
 		} else {

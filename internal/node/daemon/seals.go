@@ -9,8 +9,8 @@ import (
 	"kestrel/internal/wait"
 )
 
-func (d *Daemon) sealMetrics() []prometheus.Collector {
-	seals := d.Replica.Seals()
+func (d *Shell) sealMetrics() []prometheus.Collector {
+	seals := d.chain.Seals()
 	gauge := func(name, help string, read func() uint64) prometheus.Collector {
 		return prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(read()) })
 	}
@@ -21,8 +21,8 @@ func (d *Daemon) sealMetrics() []prometheus.Collector {
 }
 
 // reportSeals logs each pause in the sealing, and each key that has signed for two chains, until the context ends.
-func (d *Daemon) reportSeals(ctx context.Context, node rpc.Node) {
-	seals, log := d.Replica.Seals(), d.settings.Log
+func (d *Shell) reportSeals(ctx context.Context, node rpc.Node) {
+	seals, log := d.chain.Seals(), d.settings.Log
 	for paused, named := false, 0; wait.For(ctx, forkPoll); {
 		switch why := seals.Paused(); {
 		case node.Health().Stale || paused == (why != ""):

@@ -2,18 +2,21 @@ package daemon
 
 import (
 	"kestrel/api"
+	"kestrel/internal/node/relay"
 	"kestrel/internal/node/slicefeed"
+	"kestrel/internal/state/replica"
 )
 
 // A validator has little time to spare for sliced nodes. It feeds a few, so that a small network needs no full read node.
 const validatorsChildren, readersChildren = 16, 4096
 
-func (d *Daemon) sliceFeed(role *Role) *slicefeed.Server {
+// SliceFeed returns the server that feeds this node's sliced children.
+func (d *Shell) SliceFeed(role api.Role, feed *replica.Feed, source slicefeed.Source) *slicefeed.Server {
 	config := slicefeed.Config{
-		Replica: d.Replica.Chain, Feed: d.Replica.Feed, Children: readersChildren, Metrics: d.Metrics,
-		Source: slicefeed.NewFull(d.Replica.Reader, role.Relay.SliceStatus), Allows: role.Relay.Allows,
+		Replica: d.chain, Feed: feed, Source: source, Children: readersChildren, Metrics: d.Metrics,
+		Allows: func(remote string) bool { return relay.Allows(d.settings.RelayTo, remote) },
 	}
-	if role.Name == api.RoleValidator {
+	if role == api.RoleValidator {
 		config.Children = validatorsChildren
 	}
 	if d.settings.WrapSlices != nil {

@@ -132,7 +132,7 @@ func (c *call) begin(unreadable *api.Error) {
 		c.fail(unreadable)
 		return
 	}
-	method, known := methods[c.Method]
+	method, known := c.server.method(c.Method)
 	if method.ethereum {
 		c.beginEthereum(method, inFlight)
 		return

@@ -66,7 +66,10 @@ type Node interface {
 type Config struct {
 	Role    api.Role
 	Genesis *genesis.Genesis
+	// A node has either a Replica, or is Sliced and has Parents.
 	Replica *replica.Reader
+	Sliced  *replica.Sliced
+	Parents Parents
 	Node    Node
 	Log     *slog.Logger
 	// Metrics gains the API's own metrics, and is served at /metrics unless PrivateMetrics is set.

@@ -70,7 +70,7 @@ func (c *call) replyEpochs(p *api.EpochsParams, kept *chain.Ancestor, keptLater 
 
 // history returns nil unless it was asked for, since it reads the disk.
 func (c *call) history(p *api.EpochsParams) *api.History {
-	if !p.History {
+	if !p.History || c.server.full == nil {
 		return nil
 	}
 	h := c.server.full.History.Holdings()

@@ -41,10 +41,11 @@ func newEthereum(s *server) *ethereum {
 		h := s.Node.Health()
 		return h.Lane, h.current()
 	}
-	return &ethereum{
-		Service: eth.New(eth.Config{Network: s.network, Replica: s.full, Health: health, Submit: s.submit, NextNonce: s.NextNonce, Absent: s.Absent}),
-		calls:   make(limit.Semaphore, mostEthereumCalls), watchers: map[*session]map[string]*watcher{},
+	e := &ethereum{calls: make(limit.Semaphore, mostEthereumCalls), watchers: map[*session]map[string]*watcher{}}
+	if s.full != nil {
+		e.Service = eth.New(eth.Config{Network: s.network, Replica: s.full, Health: health, Submit: s.submit, NextNonce: s.NextNonce, Absent: s.Absent})
 	}
+	return e
 }
 
 // onlyText returns the one string that a subscription's calls take, if they came over a WebSocket.

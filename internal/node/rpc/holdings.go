@@ -26,6 +26,9 @@ type paymentFinder interface {
 }
 
 func (c *Config) holdings() (holdings, *requests.Index) {
+	if s := c.Sliced; s != nil {
+		return holdings{s.Chain, s, s.Feed, s}, requests.NewIndex(s, s, s)
+	}
 	r := c.Replica
 	return holdings{r.Chain, r, r.Feed, r.Payments}, requests.NewIndex(r.Blocks, r.Payments, r)
 }

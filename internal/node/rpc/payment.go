@@ -69,7 +69,9 @@ func (c *call) payment(p *api.PaymentParams) *api.Error {
 		// Read as an id, a hash may seem long expired, which would tell the payer to pay again.
 		return api.Errorf(api.CodeInvalidParams, "params/id: no payment has such an id. If it is the hash of an Ethereum transaction, give it as transaction")
 	}
-	c.chargeFor(&q)
+	if c.chargeFor(&q); c.server.lacksPayment(&q) {
+		return c.askParent(q.timeout(), p)
+	}
 	if c.health.ended {
 		return c.ask(q)
 	}

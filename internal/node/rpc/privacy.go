@@ -170,6 +170,9 @@ func (c *call) mayReadRecord(sight *sight, key chain.RecordKey, owner chain.Addr
 
 // guardianOf returns zero for an account without one.
 func (s *server) guardianOf(account chain.Address) chain.Address {
+	if s.full == nil {
+		return chain.Address{}
+	}
 	var found api.Records
 	found.Records, _ = s.full.Records([]chain.RecordKey{chain.KeyringKey(account), chain.HaltsKey()}, chain.Provisional)
 	record, exists := found.Find(chain.KeyringKey(account))

@@ -65,8 +65,10 @@ func Serve(ctx context.Context, listener net.Listener, c Config) error {
 	s.running.start(func() { s.room.run(ctx) })
 	s.running.start(func() { s.sealWaits.run(ctx, s) })
 	s.running.start(func() { s.tills.Run(ctx) })
-	s.running.start(func() { s.ethereum.Run(ctx) })
-	s.running.start(func() { s.ethereum.announceHeads(ctx) })
+	if s.full != nil {
+		s.running.start(func() { s.ethereum.Run(ctx) })
+		s.running.start(func() { s.ethereum.announceHeads(ctx) })
+	}
 	s.running.start(func() { s.connections.forgetSources(ctx) })
 	s.running.start(func() { s.connections.reclaimBacklogs(ctx) })
 	if c.Access.List != nil {

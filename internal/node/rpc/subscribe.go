@@ -40,6 +40,9 @@ func (c *call) subscribe(p *api.SubscribeParams) *api.Error {
 	} else if err != nil {
 		return c.unreadable(err)
 	}
+	if refusal := s.Within(c.server.coverage(p)); refusal != nil {
+		return refusal
+	}
 	s.Require(c.server.withVersionCheck(c.session.version, c.permit))
 	// No event may overtake the answer, which in a batch waits for the other calls.
 	c.answered = func() {

@@ -79,6 +79,9 @@ func (c *call) sight(logins []string) *sight {
 	if c.viewer.login != "" {
 		logins = append(logins, c.viewer.login)
 	}
+	if len(logins) > 0 && c.server.full == nil {
+		logins, s.flaw = nil, api.Errorf(api.CodeUnauthorized, "this node holds no keys of accounts, so it takes no login: show a token, or ask a full node")
+	}
 	for _, text := range logins {
 		login, err := c.server.Access.Names.CheckLogin(text, c.caller.conn.LocalAddr(), c.server.slot().Start())
 		if err != nil || login.Payment.Scheme().Slow || login.Payment.Signatures() > 1 {

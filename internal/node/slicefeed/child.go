@@ -34,8 +34,10 @@ type child struct {
 	certified uint64
 	// recent has the hashes of the last headers sent.
 	recent [4]chain.Hash
-	seal   *chain.Attestation
-	end    *replica.End
+	// appointments counts the acts of the last Succession.
+	appointments int
+	seal         *chain.Attestation
+	end          *replica.End
 	// news says that a partial block has been sent since the last status.
 	news bool
 	// statusAt and forkAt are when those were last sent.
@@ -237,6 +239,10 @@ func (c *child) tellEpochs() {
 	if network, beginning := c.Replica.Epochs.ForReaders(); network.Epoch > c.Epoch {
 		c.send((&Epochs{network.ProofsAfter(c.Epoch), beginning}).encode())
 		c.Epoch = network.Epoch
+	}
+	if acts := c.Replica.Epochs.Succession(); len(acts) > c.appointments {
+		c.send(Succession(acts).append([]byte{kindSuccession}))
+		c.appointments = len(acts)
 	}
 	if end := c.Replica.Ending().End(); end != nil && end != c.end {
 		c.send(end.Notice.Append([]byte{kindEnd}))

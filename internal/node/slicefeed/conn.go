@@ -16,7 +16,10 @@ import (
 )
 
 // A Conn is a child's end of a feed. One goroutine calls Next, and any the rest.
-type Conn struct{ socket *socket.Socket }
+type Conn struct {
+	socket   *socket.Socket
+	received int
+}
 
 // Dial asks the node at an API's URL for a feed. The context bounds only the handshake. A refusal comes as an *api.Error, from Dial or from Next.
 func Dial(ctx context.Context, dial socket.DialFunc, node string, credentials socket.Credentials, request Request) (*Conn, error) {
@@ -35,7 +38,7 @@ func Dial(ctx context.Context, dial socket.DialFunc, node string, credentials so
 	}
 	request.Slices = slicing.NewSet(request.Slices...)
 	opened.SendBinary(nil, request.encode())
-	return &Conn{opened}, nil
+	return &Conn{socket: opened}, nil
 }
 
 func explain(refused *socket.RefusedError) error {
@@ -49,12 +52,13 @@ func explain(refused *socket.RefusedError) error {
 	return answer.Error
 }
 
-// Next waits for a *Start, a Partial, a *chain.Certificate, a *Status, *Epochs, a *Seal, the *api.EndParams of the
+// Next waits for a *Start, a Partial, a *chain.Certificate, a *Status, *Epochs, a *Seal, a Succession, the *api.EndParams of the
 // chain's end, or the *fork.Message of a parent that has halted. After an error, Close the connection.
 func (c *Conn) Next() (message any, err error) {
 	for message == nil {
 		var data []byte
 		if err = c.socket.Read(func(read []byte, _ bool) { data = bytes.Clone(read) }); err == nil {
+			c.received += len(data)
 			message, err = decodeDownward(data)
 		}
 		if err != nil {
@@ -65,6 +69,15 @@ func (c *Conn) Next() (message any, err error) {
 		return nil, refusal
 	}
 	return message, nil
+}
+
+// Received returns how many bytes Next has read. It belongs to the same goroutine.
+func (c *Conn) Received() int { return c.received }
+
+// Arriving reports whether part of a large message has come so lately.
+func (c *Conn) Arriving(within time.Duration) bool {
+	at := c.socket.Arriving()
+	return !at.IsZero() && time.Since(at) < within
 }
 
 // Ping asks for a Status whose Echo is this reading of the child's clock, which is not zero. It never waits.

@@ -46,6 +46,7 @@ const (
 	kindSeal
 	kindEnd
 	kindFork
+	kindSuccession
 )
 
 // A Request is a child's first message.
@@ -91,6 +92,9 @@ type Epochs struct {
 	Beginning *chain.Certificate
 }
 
+// A Succession has all the acts that have replaced operators, and comes whenever there are more. The end of the chain is judged by it.
+type Succession []*chain.Act
+
 // A Seal is the parent's latest, after the handovers that the child lacks. Its partial block has been sent as locked.
 type Seal struct {
 	Handovers chain.Handovers
@@ -135,11 +139,23 @@ func (s *Start) encode() []byte {
 	for i := range s.Anchor.Headers {
 		b = s.Anchor.Headers[i].Append(b)
 	}
-	b = chain.AppendCount(s.Edge.Append(s.Anchor.Certificate.Append(b)), len(s.Succession))
-	for _, act := range s.Succession {
+	b = Succession(s.Succession).append(s.Edge.Append(s.Anchor.Certificate.Append(b)))
+	return append(b, s.Roster...)
+}
+
+func (s Succession) append(b []byte) []byte {
+	b = chain.AppendCount(b, len(s))
+	for _, act := range s {
 		b = act.Append(b)
 	}
-	return append(b, s.Roster...)
+	return b
+}
+
+func readSuccession(d *chain.Decoder) (s Succession) {
+	for count := d.Count(maxDownward, 1); count > 0 && !d.Failed(); count-- {
+		s = append(s, read[chain.Act](d))
+	}
+	return s
 }
 
 func readStart(d *chain.Decoder) *Start {
@@ -153,12 +169,7 @@ func readStart(d *chain.Decoder) *Start {
 	}
 	s.Anchor.Certificate.Read(d)
 	s.Edge = ancestry.ReadEdge(d, s.Anchor.Headers[0].Seq)
-	for count := d.Count(maxDownward, 1); count > 0 && !d.Failed(); count-- {
-		act := new(chain.Act)
-		act.Read(d)
-		s.Succession = append(s.Succession, act)
-	}
-	s.Roster = d.Rest()
+	s.Succession, s.Roster = readSuccession(d), d.Rest()
 	return s
 }
 
@@ -243,6 +254,8 @@ func decodeDownward(data []byte) (message any, _ error) {
 		message = &Seal{*read[chain.Handovers](d), *read[chain.Attestation](d)}
 	case kindEnd:
 		message = read[api.EndParams](d)
+	case kindSuccession:
+		message = readSuccession(d)
 	case kindFork:
 		message = read[fork.Message](d)
 	default:

@@ -120,7 +120,7 @@ func (h *Hub) publish(n *notice) {
 // serve encodes the body if that is nil.
 func (h *Hub) serve(a *audience, n *notice, body []byte) {
 	for member := range a.members {
-		if refusal := member.checkPermit(len(a.hits) > 0 || (h.published+uint64(a.key[0]))%permitInterval == 0); refusal != nil {
+		if refusal := member.checkPermit(n, len(a.hits) > 0 || (h.published+uint64(a.key[0]))%permitInterval == 0); refusal != nil {
 			h.remove(member)
 			member.tell(h.told.closing(refusal, n.event.Stale), nil)
 			continue

@@ -32,6 +32,8 @@ type Subscription struct {
 	afterEnd bool
 	// permit is nil unless Require has set it.
 	permit func() *api.Error
+	// covers is nil unless Within has set it.
+	covers func(seq uint64) *api.Error
 
 	// Until it is live: what it was last told.
 	told   *notice
@@ -144,7 +146,7 @@ func (s *Subscription) step(c *convoy) bool {
 	n := step.notice(s.told, stale || behind && s.told.event.Stale, behind, kept)
 	matches := step.passing(s.filter, n.frames)
 	c.rides += 1 + len(matches)
-	if refusal := s.checkPermit(len(matches) > 0); refusal != nil {
+	if refusal := s.checkPermit(n, len(matches) > 0); refusal != nil {
 		s.close(refusal, stale)
 		return false
 	}

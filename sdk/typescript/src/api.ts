@@ -130,7 +130,7 @@ export interface Governance {
 export interface Status {
   /** The node shows this caller only the accounts that its token or its keys are for. */
   limited?: boolean;
-  role: "validator" | "reader";
+  role: "validator" | "reader" | "sliced";
   lane: number;
   voting: boolean;
   upstream?: string;

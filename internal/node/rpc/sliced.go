@@ -1,0 +1,138 @@
+package rpc
+
+import (
+	"context"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/node/eth"
+	"kestrel/internal/node/stream"
+	"kestrel/internal/state/replica"
+)
+
+// A sliced node answers what its own receipts prove, and passes other questions to its parents.
+// That it lacks a receipt is a no only where it covers one of the payment's accounts.
+
+// Parents answers what a sliced node cannot.
+type Parents interface {
+	// Ask takes a pointer to a method's parameters, and returns the whole result, as_of included. It has checked all that has a proof.
+	Ask(ctx context.Context, params any) (result any, _ *api.Error)
+}
+
+// slicedMethods replaces the methods that need a ledger. Their costs and conditions stay.
+var slicedMethods = map[string]func(*call) *api.Error{
+	api.MethodSend:       named((*call).sendUp),
+	api.MethodAbsence:    named(passUp[api.AbsenceParams]),
+	api.MethodRecords:    named(passUp[api.RecordsParams]),
+	api.MethodBalance:    named((*call).balanceFromParent),
+	api.MethodBalances:   named(passUp[api.BalancesParams]),
+	api.MethodEnd:        named(passUp[api.EndParams]),
+	api.MethodGovernance: (*call).needsFullNode,
+	api.MethodAct:        (*call).needsFullNode,
+	api.MethodEvidence:   (*call).needsFullNode,
+	"eth_subscribe":      (*call).needsFullNode,
+}
+
+// method returns the method as this kind of node serves it.
+func (s *server) method(name string) (m method, known bool) {
+	if m, known = methods[name]; s.Sliced == nil {
+		return m, known
+	}
+	if m.ethereum {
+		m.ethereum, m.serve = false, (*call).needsFullNode
+	} else if serve := slicedMethods[name]; serve != nil {
+		m.serve = serve
+	}
+	return m, known
+}
+
+func (c *call) needsFullNode() *api.Error {
+	return api.Errorf(api.CodePruned, "this node follows only some accounts: ask a full node for %s", c.Method)
+}
+
+func passUp[P any](c *call, params *P) *api.Error { return c.askParent(0, params) }
+
+// askParent answers with what a parent says, which may first wait for so long.
+func (c *call) askParent(wait time.Duration, params any) *api.Error {
+	c.charge(detachCost)
+	return c.detach(wait+defaultWait, func(ctx context.Context) *api.Error {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		defer context.AfterFunc(c.present, cancel)()
+		result, refusal := c.server.Parents.Ask(ctx, params)
+		if c.look(); refusal == nil {
+			return c.reply(result)
+		} else if !c.viewer.seesAll {
+			return eth.WithoutBalance(refusal)
+		}
+		return refusal
+	})
+}
+
+func (c *call) balanceFromParent(p *balanceParams) *api.Error {
+	if p.Account == nil {
+		return api.Errorf(api.CodeInvalidParams, "params/account: missing")
+	}
+	p.BalanceParams.Account = *p.Account
+	return c.askParent(0, &p.BalanceParams)
+}
+
+func (c *call) sendUp(p *api.SendParams) *api.Error {
+	payment, refusal := c.server.decodePayment(p.Payment)
+	if refusal != nil {
+		return refusal
+	}
+	if payment.Act != nil { // The parent would tell this node's token what it keeps from the caller.
+		return refuse(c.needsFullNode())
+	}
+	if refusal := c.refuseUnstatedSender(); refusal != nil {
+		return refuse(refusal)
+	}
+	up := *p
+	up.Payment = payment.Append(nil) // The connection's buffer is reused.
+	if refusal := c.askParent((&question{timeoutMS: p.TimeoutMS}).timeout(), &up); refusal != nil {
+		return refuse(refusal)
+	}
+	return nil
+}
+
+// lacksPayment reports whether this is a sliced node that has nothing to tell of a purchase.
+func (s *server) lacksPayment(q *question) bool {
+	if s.Sliced == nil {
+		return false
+	}
+	known, err := s.Sliced.PaymentSince(q.shown, q.id, 0, false)
+	return err != nil || known.Receipt == nil && !known.Revoked || s.ended() != nil
+}
+
+// lacksRequest reports whether this is a sliced node that may miss an attempt to pay a request.
+func (s *server) lacksRequest(r *chain.Request) bool {
+	return s.Sliced != nil && (!s.Sliced.Covers(r.Payee, r.FirstSlot()) || s.ended() != nil)
+}
+
+// passUp hands the rest of the wait to a parent.
+func (r *requestCall) passUp() *api.Error {
+	params, left := *r.params, max(time.Until(r.deadline), time.Millisecond)
+	params.TimeoutMS = int(left.Milliseconds())
+	return r.askParent(left, &params)
+}
+
+// coverage returns nil on a full node. On a sliced one it returns the check that a partial block has all the receipts which a subscription wants.
+func (s *server) coverage(p *api.SubscribeParams) func(seq uint64) *api.Error {
+	switch {
+	case s.Sliced == nil, p.NoReceipts:
+		return nil
+	case p.Accounts == nil:
+		return func(uint64) *api.Error {
+			return api.Errorf(api.CodePruned, "%v: name the accounts", replica.ErrOutside)
+		}
+	}
+	lacking := s.Sliced.Coverage(stream.Distinct(p.Accounts))
+	return func(seq uint64) *api.Error {
+		if account, found := lacking(seq); found {
+			return api.Errorf(api.CodePruned, "this node follows only some accounts, and in partial block %d not %v: ask a node of its home, or a full one", seq, account)
+		}
+		return nil
+	}
+}

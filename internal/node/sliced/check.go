@@ -1,0 +1,344 @@
+package sliced
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/state/replica"
+)
+
+const (
+	// positionPatience is how long the node waits for a partial block that a parent's answer speaks of.
+	positionPatience = 1500 * time.Millisecond
+	// oldestAnswer is how many partial blocks an answer may be behind the node's own chain, and still be current. A proven one is a few blocks old.
+	oldestAnswer = 6 * chain.PartialsPerBlock
+)
+
+// A lie is an answer that no honest parent gives.
+type lie struct{ error }
+
+func lief(format string, args ...any) error { return lie{fmt.Errorf(format, args...)} }
+
+// judgeProof takes the error of a proof. One of an epoch that the node has yet to learn of, or has left, is no lie.
+func judgeProof(err error) error {
+	if errors.Is(err, chain.ErrEpoch) || errors.Is(err, chain.ErrEpochEnded) {
+		return api.Errorf(api.CodeBehind, "this node and its parent are in different epochs: %v", err)
+	} else if err != nil {
+		return lie{err}
+	}
+	return nil
+}
+
+// A question puts one call to one parent, and checks the answer against the node's own chain.
+// Its methods fail with a lie, an *api.Error for the client, or an error of the connection.
+type question struct {
+	chain *replica.Sliced
+	call  func(ctx context.Context, method string, params, result any) error
+	// current reports whether the node is.
+	current func() bool
+	// private says that the node shows a token, which may not be allowed the proofs of the state.
+	private bool
+}
+
+func (q *question) ask(ctx context.Context, params any) (any, error) {
+	switch p := params.(type) {
+	case *api.SendParams:
+		return q.send(ctx, *p)
+	case *api.PaymentParams:
+		return q.payment(ctx, *p)
+	case *api.RequestParams:
+		return q.request(ctx, *p)
+	case *api.AbsenceParams:
+		return q.absence(ctx, p)
+	case *api.BalanceParams:
+		return q.balance(ctx, *p)
+	case *api.RecordsParams:
+		return q.records(ctx, *p)
+	case *api.BalancesParams:
+		var answer api.Balances
+		return &answer, q.dated(ctx, api.MethodBalances, p, &answer, &answer.AsOf)
+	case *api.EndParams: // Only a ledger says who the operators are. The feed brings the end back.
+		var answer api.Epochs
+		return &answer, q.call(ctx, api.MethodEnd, p, &answer)
+	}
+	panic(fmt.Sprintf("sliced: no question takes %T", params))
+}
+
+// dated makes a call, and returns once the node's own chain has the position that the answer reflects.
+func (q *question) dated(ctx context.Context, method string, params, result any, asOf *api.AsOf) error {
+	if err := q.call(ctx, method, params, result); err != nil {
+		return err
+	}
+	if err := q.await(ctx, asOf.Position); err != nil {
+		return err
+	}
+	asOf.Stale = asOf.Stale || !q.current() || asOf.Position.Seq+oldestAnswer < q.chain.Tip(chain.Final).Seq
+	return nil
+}
+
+// await fails unless the node's chain has a position, or soon does.
+func (q *question) await(ctx context.Context, at chain.Position) error {
+	ctx, cancel := context.WithTimeout(ctx, positionPatience)
+	defer cancel()
+	for {
+		changed := q.chain.Changed()
+		header, err := q.chain.Header(at.Seq)
+		if err == nil && header.Position() == at {
+			return nil
+		}
+		if at.Seq <= q.chain.Tip(chain.Locked).Seq {
+			cancel()
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return api.Errorf(api.CodeBehind, "this node's parent speaks of a partial block %d that is not on this node's chain", at.Seq)
+		}
+	}
+}
+
+func (q *question) send(ctx context.Context, p api.SendParams) (*api.Payment, error) {
+	payment, err := chain.Decode[chain.Payment](p.Payment)
+	if err != nil {
+		return nil, api.Refusef(api.CodeMalformed, "the payment is %v", err)
+	}
+	var answer api.Payment
+	proof := p.Proof
+	p.Proof = true
+	if err := q.call(ctx, api.MethodSend, &p, &answer); err != nil {
+		return nil, err
+	}
+	if answer.State == api.StateAccepted { // It says nothing about the chain, and must not wait for that.
+		asOf := api.AsOf{Stale: !q.current(), Position: q.chain.Tip(chain.Provisional).Position()}
+		return &api.Payment{ID: payment.ID, State: api.StateAccepted, Acceptance: answer.Acceptance, AsOf: asOf}, nil
+	}
+	if err := q.await(ctx, answer.AsOf.Position); err != nil {
+		return nil, err
+	}
+	answer.AsOf.Stale = answer.AsOf.Stale || !q.current()
+	return &answer, q.checkPurchase(ctx, &answer, &api.PaymentParams{ID: payment.ID, Proof: proof, IgnoreParents: true})
+}
+
+func (q *question) payment(ctx context.Context, p api.PaymentParams) (*api.Payment, error) {
+	var answer api.Payment
+	proven := p
+	proven.Proof = true
+	if err := q.dated(ctx, api.MethodPayment, &proven, &answer, &answer.AsOf); err != nil {
+		return nil, err
+	}
+	if p.Transaction != (chain.Hash{}) {
+		if p.ID = chain.TransferID(p.Transaction); answer.Receipt != nil && !answer.Receipt.Transfer.Is(p.Transaction) {
+			return nil, lief("the receipt is of another transfer")
+		}
+	}
+	if shown, err := replica.ParseCursor(string(p.Cursor)); err == nil { // The parent must not keep a revocation back.
+		own, _ := q.chain.PaymentSince(shown, p.ID, 0, false)
+		answer.Revoked = answer.Revoked || own.Revoked
+	}
+	return &answer, q.checkPurchase(ctx, &answer, &p)
+}
+
+func (q *question) checkPurchase(ctx context.Context, answer *api.Payment, p *api.PaymentParams) error {
+	switch parent := q.chain.Network().Parent; {
+	case answer.ID != p.ID, answer.State == api.StateCancelled:
+		return lief("the answer is not about the purchase %v", p.ID)
+	case answer.State != api.StateExpired:
+	case parent != nil && !p.IgnoreParents && p.ID.Expiry().FirstSlot() <= parent.Base.Slot:
+		return api.Errorf(api.CodePruned, "%v", replica.ErrOfParent)
+	default:
+		if _, err := q.absence(ctx, &api.AbsenceParams{ID: p.ID, AfterEnd: p.AfterEnd}); err != nil {
+			return unprovenNo(err)
+		}
+	}
+	return q.checkState(ctx, answer, p.Proof)
+}
+
+// unprovenNo keeps the error about a proof of absence from being taken for the answer to the question itself.
+func unprovenNo(err error) error {
+	if refusal, ok := errors.AsType[*api.Error](err); ok {
+		return api.Errorf(api.CodePruned, "this node's parent calls it expired, and has not proved that: %s", refusal.Message)
+	}
+	return err
+}
+
+func (q *question) request(ctx context.Context, p api.RequestParams) (*api.Payment, error) {
+	var answer api.Payment
+	proven := p
+	proven.Proof = true
+	err := q.dated(ctx, api.MethodRequest, &proven, &answer, &answer.AsOf)
+	switch {
+	case err != nil:
+	case answer.Receipt != nil && !p.Request.AttemptedBy(&answer.Receipt.Receipt):
+		err = lief("the receipt is no attempt to pay the request")
+	case answer.State == api.StateExpired:
+		_, err = q.absence(ctx, &api.AbsenceParams{Request: &p.Request, AfterEnd: p.AfterEnd})
+		err = unprovenNo(err)
+	case answer.State == api.StateCancelled:
+		err = q.checkCancellation(ctx, &p.Request, answer.ID)
+	}
+	if err == nil {
+		err = q.checkState(ctx, &answer, p.Proof)
+	}
+	if answer.Receipt != nil {
+		answer.Scope = "" // A decline leaves the request open.
+	}
+	return &answer, err
+}
+
+func (q *question) checkCancellation(ctx context.Context, request *chain.Request, id chain.ID) error {
+	answer, err := q.payment(ctx, api.PaymentParams{ID: id})
+	if err != nil {
+		return err
+	}
+	if answer.State.Level() >= chain.Locked && answer.Receipt.Outcome == chain.Paid {
+		if cancelled, ok := answer.Receipt.Cancels(); ok && cancelled.CancelKey() == request.CancelKey() {
+			return nil
+		}
+	}
+	return lief("%v has not cancelled the request", id)
+}
+
+// checkState compares an answer with its proof, and then leaves out what the node cannot vouch for, or the client has not asked for.
+func (q *question) checkState(ctx context.Context, answer *api.Payment, keepProof bool) error {
+	answer.Scope = ""
+	switch withoutReceipt := []api.State{api.StatePending, api.StateUnknown, api.StateDropped, api.StateExpired, api.StateCancelled}; {
+	case answer.Receipt != nil:
+		if err := q.checkReceipt(ctx, answer); err != nil {
+			return err
+		}
+	case !slices.Contains(withoutReceipt, answer.State):
+		return lief("the state %.20q has no receipt", answer.State)
+	}
+	if answer.State == api.StateExpired || answer.State == api.StateFinal && answer.Receipt.Outcome == chain.Declined {
+		answer.Scope = api.ScopePurchase
+	}
+	if answer.AsOf.Stale && (answer.State == api.StatePending || answer.State == api.StateProvisional) {
+		answer.State, answer.Receipt, answer.Cursor = api.StateUnknown, nil, ""
+	}
+	if !keepProof || answer.Receipt == nil {
+		answer.Proof = nil
+	}
+	return nil
+}
+
+func (q *question) checkReceipt(ctx context.Context, answer *api.Payment) error {
+	receipt, proof := answer.Receipt, answer.Proof
+	if proof == nil || receipt.ID != answer.ID || !receipt.Outcome.Settles() {
+		return lief("the receipt has no proof, or does not settle the purchase")
+	}
+	level, err := proof.Verify(q.chain.Network(), &receipt.Receipt)
+	if err != nil {
+		return judgeProof(err)
+	}
+	h := &proof.Headers[0]
+	if answer.State != api.StateAt(level) || receipt.Index != proof.Index ||
+		receipt.Seq != h.Seq || receipt.Block != h.Block || receipt.Part != h.Part || receipt.Time != api.TimeOf(h.Slot) {
+		return lief("the receipt's level or place is not the proven one")
+	}
+	if level == chain.Provisional { // A signed header may long have been revoked.
+		return q.await(ctx, h.Position())
+	}
+	return nil
+}
+
+func (q *question) absence(ctx context.Context, p *api.AbsenceParams) (*api.Absence, error) {
+	var answer api.Absence
+	if err := q.dated(ctx, api.MethodAbsence, p, &answer, &answer.AsOf); err != nil {
+		return nil, err
+	}
+	if network := q.chain.Network(); p.Request != nil {
+		return &answer, judgeProof(answer.Proof.VerifyRequest(network, *p.Request))
+	}
+	return &answer, judgeProof(answer.Proof.VerifyPurchase(q.chain.Network(), p.ID))
+}
+
+// withProof asks with a proof of the state if there can be one, and reports whether it did. A private network keeps those from most tokens.
+func (q *question) withProof(proof *bool, provable bool, ask func() error) (asked bool, err error) {
+	wanted := *proof
+	*proof = wanted || provable
+	err = ask()
+	if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Code == api.CodeForbidden && q.private && !wanted && provable {
+		*proof = false
+		err = ask()
+	}
+	return *proof, err
+}
+
+func isFinal(level chain.Level) bool { return level == 0 || level == chain.Final }
+
+func (q *question) balance(ctx context.Context, p api.BalanceParams) (*api.Balance, error) {
+	var answer api.Balance
+	keepProof := p.Proof
+	p.Logins = nil
+	asked, err := q.withProof(&p.Proof, isFinal(p.Level), func() error { return q.dated(ctx, api.MethodBalance, &p, &answer, &answer.AsOf) })
+	proof := answer.Proof
+	switch answer.Account = p.Account; {
+	case err != nil:
+		return nil, err
+	case !asked, proof == nil && answer.Balance == 0 && answer.Held == 0: // The state tree cannot show that an account is absent.
+		answer.Proof = nil
+		return &answer, nil
+	case proof == nil:
+		return nil, lief("the balance has no proof")
+	}
+	balance, block, err := proof.Verify(q.chain.Network(), p.Account)
+	if err != nil {
+		return nil, judgeProof(err)
+	}
+	standing, err := proof.VerifyStanding(p.Account)
+	if err != nil || balance != answer.Balance || standing.Held != answer.Held || standing.Flags != answer.Flags || block != answer.AsOf.Position.Block {
+		return nil, lief("the balance is not the proven one")
+	}
+	if !keepProof {
+		answer.Proof = nil
+	}
+	return &answer, nil
+}
+
+func (q *question) records(ctx context.Context, p api.RecordsParams) (*api.Records, error) {
+	var answer api.Records
+	keepProof := p.Proof
+	p.Logins = nil
+	asked, err := q.withProof(&p.Proof, isFinal(p.Level) && len(p.Keys) == 1, func() error { return q.dated(ctx, api.MethodRecords, &p, &answer, &answer.AsOf) })
+	switch {
+	case err != nil:
+		return nil, err
+	case !asked, len(answer.Records) == 0:
+		answer.Proof = nil
+		return &answer, nil
+	case answer.Proof == nil || len(p.Keys) != 1:
+		return nil, lief("the record has no proof")
+	}
+	record, block, err := answer.Proof.Verify(q.chain.Network(), p.Keys[0])
+	if err != nil {
+		return nil, judgeProof(err)
+	}
+	if !reflect.DeepEqual(answer.Records, []chain.Record{record}) || block != answer.AsOf.Position.Block {
+		return nil, lief("the record is not the proven one")
+	}
+	if !keepProof {
+		answer.Proof = nil
+	}
+	return &answer, nil
+}
+
+// kept returns the path from a partial block to a later header, or nil if the parent lacks it.
+func (q *question) kept(ctx context.Context, seq uint64, top *chain.Header) (*chain.Ancestor, error) {
+	var answer api.Epochs
+	err := q.call(ctx, api.MethodEpochs, api.EpochsParams{After: chain.MaxEpoch, Protocol: chain.LatestProtocol, Kept: seq, KeptIn: top.Seq}, &answer)
+	switch {
+	case err != nil:
+		return nil, err
+	case answer.Kept == nil && !answer.KeptLater:
+		return nil, nil
+	case answer.Kept == nil || answer.Kept.Seq != seq || !answer.Kept.Of(top):
+		return nil, api.Errorf(api.CodeBehind, "the parent has not shown what the chain kept")
+	}
+	return answer.Kept, nil
+}

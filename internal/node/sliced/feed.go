@@ -1,0 +1,213 @@
+package sliced
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/node/slicefeed"
+	"kestrel/internal/protocol/branch"
+	"kestrel/internal/protocol/fork"
+	"kestrel/internal/protocol/tree"
+	"kestrel/internal/state/replica"
+	"kestrel/internal/state/slicing"
+	"kestrel/internal/transport/socket"
+	"kestrel/internal/wait"
+)
+
+const (
+	pingInterval = 500 * time.Millisecond
+	// deadAfter is how long a connection may say nothing.
+	deadAfter = 3 * time.Second
+	// A parent that is lost is tried again after a pause that grows from firstPause to longestPause.
+	firstPause, longestPause = 50 * time.Millisecond, 2 * time.Second
+	// startBack is how much history a new node asks for. Each partial block costs its parent a few milliseconds.
+	startBack = uint64(10 * time.Second / chain.PartialInterval)
+	// gapPatience is how long the node waits for any parent to bring what it lacks, before it lets one skip that.
+	gapPatience = 3 * time.Second
+)
+
+var errGap = errors.New("it lacks the history that this node needs, which another parent may have")
+
+// follow takes one parent's feed until the context ends.
+func (n *node) follow(ctx context.Context, p *parent) {
+	defer p.hangUp()
+	for pause := firstPause; ctx.Err() == nil; pause = min(2*pause, longestPause) {
+		began := time.Now()
+		err := n.takeFeed(ctx, p)
+		if ctx.Err() != nil {
+			return
+		}
+		if told, ok := errors.AsType[lie](err); ok {
+			n.lied(p, told)
+		}
+		trouble := fmt.Sprintf("%.500v", err) // It may quote the parent, who could otherwise fill the log.
+		if last := p.trouble.Swap(&trouble); last == nil || *last != trouble {
+			n.log.Info("lost a parent", "url", p.url, "error", trouble)
+		}
+		if time.Since(began) > longestPause {
+			pause = firstPause
+		}
+		for wait.For(ctx, pause/2+rand.N(pause)) && p.isShunned() {
+		}
+	}
+}
+
+// dial asks a parent for a feed.
+func (n *node) dial(ctx context.Context, p *parent, request slicefeed.Request) (*slicefeed.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, deadAfter)
+	defer cancel()
+	request.Chain = n.chain.Network().ID
+	return slicefeed.Dial(ctx, n.dialling.DialContext, p.url, socket.Credentials{TLS: n.dialling.TLS, Token: n.dialling.Token}, request)
+}
+
+// A feed is one connection to a parent. Whichever feed first brings a partial block or a certificate changes the chain, and the others' copies are only checked.
+type feed struct {
+	*node
+	parent  *parent
+	link    tree.Link
+	chooser *branch.Chooser
+	// proven is the furthest head that the parent has shown a signed header of.
+	proven tree.Tip
+}
+
+func (n *node) takeFeed(ctx context.Context, p *parent) error {
+	f := &feed{node: n, parent: p, chooser: branch.NewChooser(n.writer)}
+	request := slicefeed.Request{Slices: n.chain.Slices, Epoch: n.chain.Network().Epoch, Back: startBack}
+	_ = n.write(func() error {
+		n.lastLink++
+		f.link = n.lastLink
+		if n.freshness.Connected(f.link, p.url); n.chain.HasBegun() {
+			request.Cursor = new(f.chooser.Cursor())
+		}
+		return nil
+	})
+	defer func() { _ = n.write(func() error { n.freshness.Closed(f.link); return nil }) }()
+	conn, err := n.dial(ctx, p, request)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go f.ping(ctx, conn)
+	for counted := 0; err == nil; counted = conn.Received() {
+		var message any
+		if message, err = conn.Next(); err != nil {
+			p.hangUp()
+			return err
+		}
+		p.heard.Note()
+		n.received.Add(float64(conn.Received() - counted))
+		err = judge(f.take(ctx, message))
+	}
+	return err
+}
+
+// ping closes the connection when the context ends, or the parent has fallen silent.
+func (f *feed) ping(ctx context.Context, conn *slicefeed.Conn) {
+	defer conn.Close()
+	for began := time.Now(); time.Since(began) < deadAfter || f.parent.heard.Within(deadAfter) || conn.Arriving(deadAfter); {
+		if conn.Ping(f.now()); !wait.For(ctx, pingInterval) {
+			return
+		}
+	}
+}
+
+// judge returns nil if a feed may go on after an error, and a lie if no honest parent could have caused it.
+func judge(err error) error {
+	is := func(kinds ...error) (found bool) {
+		for _, kind := range kinds {
+			found = found || errors.Is(err, kind)
+		}
+		return found
+	}
+	switch _, refused := errors.AsType[*api.Error](err); {
+	case err == nil, is(replica.ErrOldSnapshot, replica.ErrUnsealable, replica.ErrSecondSuccessor):
+		return nil
+	case refused, is(errGap, branch.ErrDetached, branch.ErrUncertified, replica.ErrUnprovenSnapshot, replica.ErrFork, chain.ErrEpoch, chain.ErrEpochEnded, chain.ErrUnauthorized):
+		return err
+	}
+	return lie{err}
+}
+
+func (f *feed) take(ctx context.Context, message any) error {
+	switch m := message.(type) {
+	case slicefeed.Partial:
+		frame, err := f.chain.DecodeCut(m)
+		if err != nil {
+			return err
+		}
+		return f.write(func() error { return f.chooser.Frame(frame) })
+	case *chain.Certificate:
+		return f.write(func() error { return f.chooser.Certificate(m) })
+	case *slicefeed.Status:
+		return f.write(func() error { return f.hear(m) })
+	case *slicefeed.Start:
+		return f.start(ctx, m)
+	case slicefeed.Succession:
+		return f.write(func() error { return f.writer.TakeSuccession(m) })
+	case *slicefeed.Epochs:
+		return f.chain.Epochs.LearnBegun(m.Proofs, m.Beginning)
+	case *slicefeed.Seal:
+		if err := f.chain.Seals().Handovers.Take(m.Handovers...); err != nil {
+			return err
+		}
+		return f.chain.Seals().Take(&m.Seal)
+	case *api.EndParams:
+		return f.chain.Ending().Take(*m)
+	case *fork.Message:
+		_, err := fork.Receive(f.chain.Chain, m)
+		return err
+	}
+	return nil
+}
+
+// hear lets a head that the node lacks make it stale only if that is signed.
+func (f *feed) hear(s *slicefeed.Status) error {
+	if f.progress().Lacks(s.Head) && s.Head != f.proven {
+		if s.Header == nil {
+			return nil
+		} else if err := f.chain.Network().VerifyHeader(s.Header); err != nil {
+			return err
+		}
+		f.proven = s.Head
+	}
+	f.freshness.Heard(f.now(), f.link, tree.Status{Clock: s.Clock, Echo: s.Echo, Age: s.Age, Head: s.Head, Lane: s.Lane})
+	return nil
+}
+
+// start takes a parent's offer to begin at a final block. If the node has begun, that leaves a gap in its history.
+func (f *feed) start(ctx context.Context, s *slicefeed.Start) error {
+	base := &s.Anchor.Headers[0]
+	roster, err := slicing.VerifyRoster(s.Roster, base, f.chain.Slices)
+	if err != nil {
+		return err
+	}
+	var path *chain.Ancestor
+	if locked := f.chain.Tip(chain.Locked); f.chain.HasBegun() && base.Seq > locked.Seq {
+		if f.advanced.Within(gapPatience) && !s.Conflict {
+			return errGap
+		}
+		ctx, cancel := context.WithTimeout(ctx, deadAfter)
+		defer cancel()
+		var refusal *api.Error
+		if path, refusal = f.kept(ctx, locked.Seq, base); refusal != nil {
+			return refusal
+		}
+	}
+	return f.write(func() error {
+		if err := f.writer.TakeSuccession(s.Succession); err != nil {
+			return err
+		}
+		skipped := f.chain.Tip(chain.Locked).Seq
+		err := f.writer.Begin(&replica.SlicedStart{Anchor: s.Anchor, Ancestors: s.Edge, Roster: roster}, path)
+		if err == nil && skipped > 0 {
+			f.log.Warn("no parent has the history that this node has missed, so its subscribers get a reset", "had", skipped, "goes_on_after", base.Seq)
+		}
+		return err
+	})
+}
