@@ -57,7 +57,7 @@ func (c *benchCommand) Run(ctx context.Context) error {
 	config := bench.Config{
 		Scenario: scenario.Scenario{
 			P256Percent: c.P256Percent, AccountUsage: c.AccountUsage, AnchorSync: scenario.Duration(c.AnchorSync),
-			Validators: shape.Validators, Readers: shape.Readers, Accounts: shape.Accounts, Balance: uint64(shape.Balance),
+			Validators: shape.Validators, Readers: shape.Readers, Sliced: *cmp.Or(c.Network.Sliced, new(0)), Accounts: shape.Accounts, Balance: uint64(shape.Balance),
 			LaterAccounts: shape.LaterAccounts, Map: shape.Map, Rate: c.Rate, Duration: scenario.Duration(c.Duration), Bursts: c.Bursts, Mix: c.Mix, BusyShop: c.BusyShop, Uneven: c.Uneven,
 		},
 		Seed: seedOrNew(c.Seed), EthShare: c.EthShare, RandomFaults: c.RandomFaults, Dir: shape.Dir,

@@ -43,6 +43,7 @@ func (f *mapFlags) read() (m *geo.Map, err error) {
 type networkFlags struct {
 	Validators *int     `placeholder:"N" help:"How many validators (default: as the map says, or else 5 in a devnet and 4 in a bench run)."`
 	Readers    int      `default:"2" help:"How many read nodes."`
+	Sliced     *int     `placeholder:"N" help:"How many sliced read nodes (default: 1 in a devnet that has a read node, and none in a bench run)."`
 	Accounts   *int     `placeholder:"10000" help:"How many funded accounts."`
 	Later      *int     `name:"later-accounts" placeholder:"N" help:"Add so many funded accounts that were opened after the genesis."`
 	Balance    *uint64  `placeholder:"1000000000" help:"Each account's opening balance, in millionths."`
@@ -89,6 +90,7 @@ func (c *devnetCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	config.Sliced = *cmp.Or(c.Network.Sliced, new(min(config.Readers, 1)))
 	config.Name, ctx = c.Name, devnet.WhileGoRuns(ctx)
 	config.Reserve, config.FreeAccountsPerDay = chain.Amount(c.Terms.Reserve), c.Terms.FreeAccountsPerDay
 	if c.InitOnly {
@@ -161,6 +163,7 @@ func (c *devnetCommand) announce(network *devnet.Network, page string) error {
 		return json.NewEncoder(os.Stdout).Encode(struct {
 			Validators     []string   `json:"validators"`
 			Readers        []string   `json:"readers"`
+			Sliced         []string   `json:"sliced,omitempty"`
 			Dashboard      string     `json:"dashboard"`
 			Index          string     `json:"index,omitempty"`
 			IndexTokenFile string     `json:"index_token_file,omitempty"`
@@ -169,13 +172,16 @@ func (c *devnetCommand) announce(network *devnet.Network, page string) error {
 			EthChainID     uint64     `json:"eth_chain_id"`
 			EthKey         string     `json:"eth_key"`
 		}{
-			devnet.URLs(network.Validators), devnet.URLs(network.Readers), page, index, tokenFile, network.Genesis.Network.ID, network.Path(""),
+			devnet.URLs(network.Validators), devnet.URLs(network.Readers), devnet.URLs(network.SlicedHosts), page, index, tokenFile, network.Genesis.Network.ID, network.Path(""),
 			chain.EthereumID(network.Genesis.Network.ID), devnet.EthereumSecret(0),
 		})
 	}
 	fmt.Printf("\nChain %s is ready. Logs are in %s\n\n", network.Genesis.Network.ID, network.Path("logs"))
 	for _, node := range network.Nodes() {
 		fmt.Printf("  %-9s %-3d %s\n", node.Role, node.Index, node.URL)
+	}
+	for _, node := range network.SlicedHosts {
+		fmt.Printf("  %-9s %-3d %s  for the home of %s\n", node.Role, node.Index, node.URL, network.Sliced[node.Index].Keeper)
 	}
 	if index != "" {
 		fmt.Printf("  %-13s %s  with the explorer\n", "index", index)

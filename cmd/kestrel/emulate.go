@@ -6,6 +6,7 @@ import (
 
 	"kestrel/internal/lab/disktest"
 	"kestrel/internal/lab/netem"
+	"kestrel/internal/lab/omit"
 	"kestrel/internal/lab/waittrace"
 	"kestrel/internal/node/daemon"
 	"kestrel/internal/transport"
@@ -40,5 +41,6 @@ func (f *emulationFlags) Apply(s *daemon.Settings, api net.Listener) (_ net.List
 		return nil, err
 	}
 	s.Net, s.WallClock = emulator, emulator.WallClock
+	s.WrapSlices = (&omit.Fault{Chain: s.Genesis.Network.ID, While: emulator.Omits}).Wrap
 	return emulator.Listener(api), nil
 }

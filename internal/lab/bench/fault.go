@@ -34,6 +34,8 @@ func (r *run) steps(ctx context.Context, f *scenario.Fault) (apply, undo func(..
 		return n.Isolate, n.Heal
 	case scenario.Mute:
 		return n.Mute, n.Unmute
+	case scenario.Omit:
+		return n.Omit, n.StopOmitting
 	case scenario.Vanish:
 		return n.Vanish, n.Reappear
 	case scenario.Throttle:

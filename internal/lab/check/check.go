@@ -106,6 +106,7 @@ type checker struct {
 	balances    pastBalances
 	governances []pastGovernance
 	shares      map[shareKey]map[uint32]int
+	parties     map[uint64][]uint64 // by seq: an account in the upper half, and the index of its payment
 	verdicts    verdicts
 	early       []early
 	upsets      upsets
@@ -124,6 +125,7 @@ func newChecker(limits Limits) *checker {
 		balances:   newPastBalances(),
 		workers:    newWorkers(),
 		finalChain: newFinalChain(),
+		parties:    map[uint64][]uint64{},
 		shares:     map[shareKey]map[uint32]int{},
 		verdicts:   verdicts{noes: map[chain.ID][]no{}},
 		upsets:     upsets{bySecond: map[upsetKey]*upset{}, chainStalls: seconds{}, slowReplies: seconds{}},

@@ -27,6 +27,8 @@ func (c *checker) discardHarmlessFaults() error {
 			return fmt.Errorf("the fault %q of %v: a %q needs an offset, and no other may have one", f.Do, f.Nodes, history.DoClock)
 		}
 	}
-	c.faults = slices.DeleteFunc(c.faults, func(f *history.Fault) bool { return f.Do == history.DoClock || f.Do == history.DoStall })
+	c.faults = slices.DeleteFunc(c.faults, func(f *history.Fault) bool {
+		return f.Do == history.DoClock || f.Do == history.DoStall || f.Do == history.DoOmit
+	})
 	return nil
 }

@@ -48,7 +48,8 @@ const (
 	shrinkReach = 500 * time.Millisecond
 )
 
-func isReader(node string) bool { return strings.HasPrefix(node, "r") }
+// isReader reports whether a node is a read node, full or sliced.
+func isReader(node string) bool { return strings.HasPrefix(node, "r") || strings.HasPrefix(node, "s") }
 
 // weakensLinks reports whether the fault only makes links between nodes thin or lossy.
 func weakensLinks(f *history.Fault) bool { return thinsLinks(f) || f.Do == history.DoLoss }

@@ -45,6 +45,9 @@ type shareKey struct {
 // countKept returns how many of a partial block's payments pass the filter.
 // Hundreds of subscribers split the same payments into shares, so those are counted once.
 func (c *checker) countKept(f *filter, seq uint64) (count int) {
+	if f.share == nil && !f.all {
+		return c.countFor(f.accounts, seq)
+	}
 	if f.share == nil || len(f.accounts) > 0 {
 		for _, p := range c.paymentsIn(seq) {
 			if c.keeps(f, p) {
@@ -67,6 +70,31 @@ func (c *checker) countKept(f *filter, seq uint64) (count int) {
 		c.shares[key] = counts
 	}
 	return c.shares[key][f.share.Index]
+}
+
+// countFor is countKept for some accounts. Thousands of sliced nodes' shops each follow a few, so a partial block is sorted by account once.
+func (c *checker) countFor(accounts map[account]bool, seq uint64) int {
+	if len(accounts) == 0 {
+		return 0
+	}
+	parties, sorted := c.parties[seq]
+	if !sorted {
+		for index, p := range c.paymentsIn(seq) {
+			for _, leg := range c.legsOf(p) {
+				parties = append(parties, uint64(leg.From)<<32|uint64(index), uint64(leg.To)<<32|uint64(index))
+			}
+		}
+		slices.Sort(parties)
+		c.parties[seq] = parties
+	}
+	var kept []uint32
+	for a := range accounts {
+		for i, _ := slices.BinarySearch(parties, uint64(a)<<32); i < len(parties) && account(parties[i]>>32) == a; i++ {
+			kept = append(kept, uint32(parties[i]))
+		}
+	}
+	slices.Sort(kept)
+	return len(slices.Compact(kept))
 }
 
 // checkReceipts checks that an event shows exactly the chain's receipts that pass its filter, in order.

@@ -36,7 +36,9 @@ type Config struct {
 	Name       string
 	Validators int
 	Readers    int
-	Accounts   int
+	// Sliced is how many sliced nodes follow the read nodes.
+	Sliced   int
+	Accounts int
 	// LaterAccounts are funded too, but not in the genesis: see Past. Their keys follow those of Accounts.
 	LaterAccounts int
 	// InUse, if set, says which of those the load will name, by index. The others get an address without a key, which is a hundred times quicker.
@@ -79,6 +81,8 @@ func (c *Config) Check() error {
 		return fmt.Errorf("a network has 1 to %d validators, not %d", chain.MaxValidators, c.Validators)
 	case c.Readers < 0:
 		return fmt.Errorf("a network cannot have %d read nodes", c.Readers)
+	case c.Sliced < 0 || c.Sliced > c.Accounts || c.Sliced > 0 && (c.Readers == 0 || c.SecureReaders || c.Share != nil):
+		return fmt.Errorf("%d sliced nodes need as many accounts to keep their homes, and an open read node on this machine", c.Sliced)
 	case c.Accounts < 2:
 		return fmt.Errorf("a network needs at least 2 accounts, not %d", c.Accounts)
 	case c.KeyMix < 0 || c.KeyMix > 100:
@@ -96,6 +100,9 @@ type Network struct {
 	Genesis    *genesis.Genesis
 	Validators []*Node
 	Readers    []*Node
+	// SlicedHosts are the processes that run the Sliced nodes. They are not among the Nodes.
+	Sliced      []SlicedNode
+	SlicedHosts []*Node
 	// Index is set by StartIndex. It is a process like the nodes, but has no role and no faults.
 	Index *Node
 	// Past is set if the network began with later accounts.
@@ -128,7 +135,7 @@ func Start(ctx context.Context, config Config) (*Network, error) {
 		return nil, err
 	}
 	n := &Network{config: config, folder: folder, ports: ports.From(config.FirstPort)}
-	n.exits = make(chan *Exit, config.Validators+config.Readers+1)
+	n.exits = make(chan *Exit, config.Validators+config.Readers+config.Sliced+1)
 	n.running, n.halt = context.WithCancel(context.WithoutCancel(ctx))
 	n.stop = sync.OnceValue(n.shutDown)
 	if err := n.start(ctx); err != nil {
@@ -166,6 +173,9 @@ func (n *Network) start(ctx context.Context) (err error) {
 		return err
 	}
 	if err := n.AwaitReady(ctx, n.Readers...); err != nil {
+		return err
+	}
+	if err := n.startSliced(ctx); err != nil {
 		return err
 	}
 	return n.AwaitReady(ctx, n.Nodes()...)
@@ -212,7 +222,7 @@ func (n *Network) Halt() {
 		n.Index.retire(!n.folder.temporary)
 	}
 	var all sync.WaitGroup
-	for _, node := range n.Nodes() {
+	for _, node := range slices.Concat(n.Nodes(), n.SlicedHosts) {
 		// Disks that are about to be removed are not worth a clean shutdown.
 		all.Go(func() { node.retire(!n.folder.temporary) })
 	}
@@ -258,7 +268,7 @@ func (n *Network) layOut() error {
 	for _, node := range n.Readers {
 		node.arguments = append(node.arguments, "--advertise", node.URL, "--seeds", commas(URLs(n.seeds(node))))
 	}
-	return nil
+	return n.layOutSliced()
 }
 
 func (n *Network) newNode(role api.Role, index int, address string) *Node {

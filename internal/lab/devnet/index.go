@@ -50,6 +50,9 @@ const EnvironmentFile = "env.sh"
 // WriteEnvironment writes a script for a shell to source. Its variables point the client commands at the network and its index.
 func (n *Network) WriteEnvironment() error {
 	variables := [][2]string{{"KESTREL_NODE", n.shopURLs()}, {"KESTREL_CHAIN_ID", n.Genesis.Network.ID.String()}}
+	if len(n.Sliced) > 0 {
+		variables = append(variables, [2]string{"KESTREL_SLICED_NODE", n.Sliced[0].URL()}, [2]string{"KESTREL_SLICED_HOME", n.Sliced[0].Keeper.String()})
+	}
 	if n.Index != nil {
 		variables = append(variables, [2]string{"KESTREL_INDEX", n.Index.URL}, [2]string{"KESTREL_INDEX_TOKEN_FILE", n.IndexTokenFile()})
 	}

@@ -33,7 +33,7 @@ func TestADevnetLeavesNoProcessBehind(t *testing.T) {
 			takeTurn(t)
 			d := startDevnet(t, "--validators", "3", "--readers", "1", "--accounts", "10")
 			nodes := nodesIn(t, d.Dir)
-			if len(nodes) != 5 { // with the index
+			if len(nodes) != 6 { // with the sliced node and the index
 				t.Fatalf("the devnet has the processes %v", nodes)
 			}
 			if err := syscall.Kill(nodes[0], syscall.SIGSTOP); err != nil {

@@ -193,6 +193,7 @@ const (
 	DoRekey    = "rekey"
 	DoReplace  = "replace"
 	DoVanish   = "vanish"
+	DoOmit     = "omit"
 	DoStall    = "stall"
 )
 

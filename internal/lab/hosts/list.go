@@ -128,6 +128,9 @@ func divideLoads(hosts []Host) {
 
 // checkHosts requires that every node runs exactly once, and that every purchase is sent.
 func checkHosts(hosts []Host, s *scenario.Scenario) error {
+	if s.Sliced > 0 {
+		return errors.New("sliced nodes run only on one machine, in kestrel bench")
+	}
 	var validators, readers, sites []int
 	for _, host := range hosts {
 		validators, readers = append(validators, host.Validators...), append(readers, host.Readers...)

@@ -44,7 +44,9 @@ type Config struct {
 	Network *chain.Network
 	// Validators are in the genesis's order. Without Readers, shops follow the validators.
 	Validators, Readers []Endpoint
-	Schedule            Schedule
+	// Sliced nodes take over most shops. Node i must follow the home of account i.
+	Sliced   []Endpoint
+	Schedule Schedule
 	// Map says how far apart the nodes' regions are, and where each one's clients are. With it, the results have the waits at each site.
 	Map *geo.Map
 	// FarDialer, if set, emulates the way from the clients at one site to a node at another.
@@ -109,6 +111,7 @@ type Load struct {
 	tappers         *tappers
 	markets         []market // by site
 	shops           []*shop
+	sliced          slicedShops
 	tills           []tillGroup      // by shop
 	verdictStreams  []*verdictStream // by shop
 	witnesses       []*witness
@@ -219,7 +222,7 @@ func Prepare(ctx context.Context, config Config) (*Load, error) {
 	}
 	l.talkers.run(l.sweep)
 	await(ctx, attachPatience, l.attached)
-	if err := errors.Join(l.connectGoClients(ctx), l.connectTills(ctx)); err != nil {
+	if err := errors.Join(l.openSlicedShops(ctx), l.connectGoClients(ctx), l.connectTills(ctx)); err != nil {
 		return nil, errors.Join(err, l.Close())
 	}
 

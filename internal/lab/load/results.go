@@ -24,6 +24,8 @@ type Results struct {
 	Tills Waits `json:"tills"`
 	// BusyShop holds the provisional waits again, of the shop that [Schedule.WithBusyShop] favours.
 	BusyShop Waits `json:"busy_shop"`
+	// AtSliced holds them again by the second, of the shops at sliced nodes.
+	AtSliced []Waits `json:"at_sliced,omitempty"`
 	// Lag is how late the generator itself sent each row, and RetryLag each repeat or question that waited for its time.
 	Lag      Waits    `json:"lag"`
 	RetryLag Waits    `json:"retry_lag"`
@@ -165,6 +167,9 @@ func (r *Results) Merge(other *Results) {
 	}
 	for i := range other.Seconds {
 		element(&r.Seconds, i).merge(&other.Seconds[i])
+	}
+	for i := range other.AtSliced {
+		element(&r.AtSliced, i).Merge(&other.AtSliced[i])
 	}
 	for site := range other.BySite {
 		element(&r.BySite, site).Merge(&other.BySite[site])

@@ -27,6 +27,7 @@ type shop struct {
 	home       *node
 	sources    [][]*node // where else it can go, the nearest first
 	share      api.Share
+	sliced     bool // its home is a sliced node, and it follows accounts in place of a share
 	subscriber *subscriber
 	// arrivals holds the events that it has yet to handle. They are timed as they come, so that no wait includes the load's own bookkeeping.
 	arrivals chan arrival

@@ -30,6 +30,9 @@ type Summary struct {
 	Taps map[string]Percentiles `json:"taps_ms,omitempty"`
 	// Tills has those of the tills that stay connected.
 	Tills Percentiles `json:"tills_ms,omitzero"`
+	// AtSliced has those of the shops at sliced nodes, and WorstAtSliced the largest p99 of any second there.
+	AtSliced      Percentiles `json:"at_sliced_ms,omitzero"`
+	WorstAtSliced Millis      `json:"worst_second_at_sliced_ms,omitzero"`
 	// BusyShop has those of the one busy shop, if there is one.
 	BusyShop Percentiles    `json:"busy_shop_ms,omitzero"`
 	Spans    []SpanSummary  `json:"spans,omitempty"`
@@ -72,6 +75,12 @@ func (r *Results) Summary(excused []string) Summary {
 	}
 	s.WorstValidator = all.worstLane()
 	s.Taps, s.Tills, s.BusyShop = r.tapSummary(), r.Tills.Percentiles(), r.BusyShop.Percentiles()
+	var atSliced Waits
+	for i := range r.AtSliced {
+		atSliced.Merge(&r.AtSliced[i])
+		s.WorstAtSliced = max(s.WorstAtSliced, r.AtSliced[i].Quantile(0.99))
+	}
+	s.AtSliced = atSliced.Percentiles()
 	for site, name := range r.SiteNames {
 		if site < len(r.BySite) && !r.BySite[site].empty() {
 			s.Sites = append(s.Sites, SiteSummary{Site: site, Name: name, Provisional: r.BySite[site].Percentiles()})
@@ -113,6 +122,9 @@ func (s Summary) String() string {
 	row("send to provisional", s.Provisional)
 	for _, site := range s.Sites {
 		row(fmt.Sprintf("  at %.16s", site.Name), site.Provisional)
+	}
+	if s.AtSliced != (Percentiles{}) {
+		row("  at sliced nodes", s.AtSliced)
 	}
 	if s.BusyShop != (Percentiles{}) {
 		row("  at the busy shop", s.BusyShop)

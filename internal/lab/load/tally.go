@@ -107,6 +107,9 @@ func (t *tally) ended(p *purchase, how ending, site int) {
 			if p.AtBusyShop && p.Payee == busyShop {
 				r.BusyShop.Add(provisional)
 			}
+			if p.shop != nil && p.shop.sliced {
+				element(&r.AtSliced, int(max(p.First, 0)/time.Second)).Add(provisional)
+			}
 			if sample, sampled := p.sample(); sampled {
 				r.Samples = append(r.Samples, sample)
 			}

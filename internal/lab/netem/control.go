@@ -89,6 +89,11 @@ func (c *Control) Unmute(names []string) error {
 	return c.each(names, func(r *row) { r.mutes.Store(max(r.mutes.Load()-1, 0)) })
 }
 
+// Omit adds to the number of faults that make the named nodes lie to their sliced children.
+func (c *Control) Omit(names []string, faults int64) error {
+	return c.each(names, func(r *row) { r.omits.Add(faults) })
+}
+
 // Vanish loses all traffic to and from the named nodes, that of clients too, until each Vanish has had its Reappear.
 func (c *Control) Vanish(names []string) error {
 	return c.each(names, func(r *row) { r.vanishes.Add(1) })

@@ -43,6 +43,9 @@ func (e *Emulator) WallClock() time.Time {
 	return time.Now().Round(0).Add(time.Duration(e.self.clockOffset.Load()))
 }
 
+// Omits reports whether this node is to lie to its sliced children.
+func (e *Emulator) Omits() bool { return e.self.omits.Load() > 0 }
+
 // ListenUDP opens a port whose packets cross the emulated network.
 func (e *Emulator) ListenUDP(address netip.AddrPort, validators int) (datagram.Socket, error) {
 	socket, err := e.Net.ListenUDP(address, validators)

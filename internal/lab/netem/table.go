@@ -37,7 +37,7 @@ func Validator(i int) string { return transport.ValidatorName(i) }
 func Reader(i int) string { return "r" + strconv.Itoa(i) }
 
 const (
-	magic = "netem/4\n"
+	magic = "netem/5\n"
 	// lossScale is the value of row.loss that would lose every packet.
 	lossScale = 1_000_000_000
 )
@@ -68,6 +68,8 @@ type row struct {
 	clockOffset atomic.Int64
 	// mutes and vanishes count the faults of each kind that are in force.
 	mutes, vanishes atomic.Int64
+	// omits counts those that make a read node lie to its sliced children.
+	omits atomic.Int64
 	// loss is how many of every lossScale packets that the node sends are lost.
 	loss atomic.Int64
 	link

@@ -15,6 +15,8 @@ import (
 type Fault struct {
 	Chain chain.Hash
 	On    atomic.Bool
+	// While, if not nil, also turns it on.
+	While func() bool
 	// Lies counts the cuts that it has falsified.
 	Lies atomic.Int64
 }
@@ -29,7 +31,7 @@ type liar struct {
 
 func (l liar) AppendCut(ctx context.Context, b []byte, frame *chain.Frame, set slicing.Set) ([]byte, error) {
 	truth, err := l.Source.AppendCut(ctx, b, frame, set)
-	if err != nil || !l.On.Load() {
+	if err != nil || !l.On.Load() && (l.While == nil || !l.While()) {
 		return truth, err
 	}
 	cut, err := slicing.Verify(truth[len(b):], l.Chain, set)

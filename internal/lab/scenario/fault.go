@@ -54,9 +54,10 @@ const (
 	Clock    Action = history.DoClock
 	Rekey    Action = history.DoRekey
 	Replace  Action = history.DoReplace
+	Omit     Action = history.DoOmit
 )
 
-var actions = []Action{Kill, Reboot, Wipe, Rewind, Pause, Stall, Isolate, Delay, Throttle, Squeeze, Slow, Loss, Mute, Vanish, Clock, Rekey, Replace}
+var actions = []Action{Kill, Reboot, Wipe, Rewind, Pause, Stall, Isolate, Delay, Throttle, Squeeze, Slow, Loss, Mute, Vanish, Clock, Rekey, Replace, Omit}
 
 func (f *Fault) check(s *Scenario) error {
 	t, badTarget := f.Target.parse()
@@ -79,6 +80,8 @@ func (f *Fault) check(s *Scenario) error {
 		return errors.New("a squeeze is for a whole region, such as region:2, and has no followers")
 	case f.Do == Slow && t.group != groupReaders:
 		return errors.New("a slow fault is for read nodes: validators have delay")
+	case f.Do == Omit && (t.group != groupReaders || s.Sliced == 0):
+		return errors.New(`an omit is for read nodes, in a network with "sliced" ones`)
 	case f.EndsByItself() && (f.For != nil || f.Followers || t.group == groupReaders):
 		return fmt.Errorf(`a %s is for validators alone, and has no "for"`, f.Do)
 	case f.RecoversWithin != 0 && f.For == nil:
@@ -128,7 +131,7 @@ func CheckLoss(percent float64) error {
 func (f *Fault) EndsByItself() bool { return f.Do == Rekey || f.Do == Replace }
 
 // ExcusesNothing reports whether the network must keep all its promises in spite of the fault.
-func (f *Fault) ExcusesNothing() bool { return f.Do == Clock || f.Do == Stall }
+func (f *Fault) ExcusesNothing() bool { return f.Do == Clock || f.Do == Stall || f.Do == Omit }
 
 // Cued reports whether the fault waits for a partial block, and so may begin well after its time.
 func (f *Fault) Cued() bool {

@@ -18,7 +18,9 @@ import (
 type Scenario struct {
 	Validators int `json:"validators"`
 	Readers    int `json:"readers"`
-	Accounts   int `json:"accounts"`
+	// Sliced is how many sliced nodes serve the shops.
+	Sliced   int `json:"sliced,omitempty"`
+	Accounts int `json:"accounts"`
 	// LaterAccounts were opened after the genesis. Their indexes follow those of Accounts.
 	LaterAccounts int `json:"later_accounts,omitempty"`
 	// P256Percent of the accounts sign with P-256, as passkeys and phones' secure chips do.

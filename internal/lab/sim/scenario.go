@@ -92,6 +92,9 @@ func (s Scenario) prepare(seed uint64, transcript io.Writer) (*scenarioRun, load
 	if i := slices.IndexFunc(s.Faults, func(f scenario.Fault) bool { return f.EndsByItself() }); i >= 0 {
 		return nil, load.Schedule{}, fmt.Errorf("the simulator cannot %s in a scenario: the weather %s changes the validators", s.Faults[i].Do, stormyChanges)
 	}
+	if s.Sliced > 0 {
+		return nil, load.Schedule{}, fmt.Errorf("the simulator cannot run %d sliced nodes in a scenario: kestrel bench does", s.Sliced)
+	}
 	if s.Mix == scenario.Retail {
 		return nil, load.Schedule{}, fmt.Errorf("the simulator cannot play the %s mix in a scenario: its weathers have those kinds", s.Mix)
 	}
