@@ -18,6 +18,8 @@ type SubscribeParams struct {
 	// A list that may stay empty must therefore start as []chain.Address{}, not as nil.
 	Accounts []chain.Address `json:"accounts,omitzero"`
 	Share    *Share          `json:"share,omitempty"`
+	// Payers makes a Share keep the receipts that its accounts pay, too. Shares then overlap. A node that implements only version 4 refuses it.
+	Payers bool `json:"payers,omitzero"`
 	// NoReceipts keeps none.
 	NoReceipts bool `json:"no_receipts,omitzero"`
 	// Signed adds the signed headers and the certificates, so that a client can verify the stream.

@@ -3,11 +3,13 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"io"
 	"net"
 	"strings"
 	"time"
 
+	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/cli"
 	"kestrel/internal/index/database"
@@ -97,7 +99,16 @@ func (c *indexWebhooksCommand) Run(ctx context.Context, out io.Writer) error {
 
 type indexVerifyCommand struct {
 	Database string `arg:"" help:"The index's SQLite file, or its postgres:// URL."`
+	Share    uint32 `help:"Which share of the accounts it holds, counted from 0."`
+	Of       uint32 `default:"1" help:"How many shares there are."`
 	cli.ClientFlags
+}
+
+func (c *indexVerifyCommand) Validate() error {
+	if c.Share >= c.Of {
+		return errors.New("--share must be below --of")
+	}
+	return nil
 }
 
 func (c *indexVerifyCommand) Run(ctx context.Context, out io.Writer) error {
@@ -111,7 +122,7 @@ func (c *indexVerifyCommand) Run(ctx context.Context, out io.Writer) error {
 		return err
 	}
 	defer node.Close()
-	report, err := indexbench.Verify(ctx, db, node)
+	report, err := indexbench.Verify(ctx, db, node, api.Share{Index: c.Share, Of: c.Of})
 	if err != nil {
 		return err
 	}

@@ -238,7 +238,7 @@ func (f *follower) follow(ctx context.Context, nodes *client.Client) error {
 		known := nodes.Network() // before the event was judged
 		silences := f.freshness.endedSilences()
 		f.expectVisit()
-		for event, err := range nodes.Follow(ctx, f.subscription(&progress)) {
+		for event, err := range nodes.Follow(ctx, f.subscription(&progress, known.Protocol)) {
 			if err == nil && f.freshness.endedSilences() != silences {
 				return errOldSubscription
 			}
@@ -264,12 +264,14 @@ func (f *follower) follow(ctx context.Context, nodes *client.Client) error {
 	return group.Wait()
 }
 
-// subscription asks for at least the receipts in scope. A node's own shares go by payee alone and
-// would leave out what the share's accounts pay, so an index of a share takes all, and keeps some.
-func (f *follower) subscription(from *database.Progress) api.SubscribeParams {
+// subscription asks for at least the receipts in scope. Before version 5 a node may be of a
+// release whose shares go by payee alone, so an index of a share then takes all, and keeps some.
+func (f *follower) subscription(from *database.Progress, version chain.Protocol) api.SubscribeParams {
 	params := api.SubscribeParams{Cursor: from.Cursor, Signed: true}
 	if accounts := f.config.Scope.Accounts; len(accounts) > 0 && len(accounts) <= mostFiltered {
 		params.Accounts = accounts
+	} else if share := f.config.Scope.Share; share != nil && version.Rules().Slices {
+		params.Share, params.Payers = share, true
 	}
 	if from.Cursor == "" && (!f.config.SkipPast || from.Time != 0) {
 		params.FromSeq = 1

@@ -262,9 +262,12 @@ func TestBadQueriesGetClearErrors(t *testing.T) {
 }
 
 func TestSharesAndListsHoldAllThatTheirAccountsPayAndArePaid(t *testing.T) {
-	for i, scope := range []api.IndexScope{{Share: &api.Share{Index: 0, Of: 2}}, {Share: &api.Share{Index: 1, Of: 2}}, {}} {
+	for i, scope := range []api.IndexScope{{Share: &api.Share{Index: 0, Of: 2}}, {Share: &api.Share{Index: 1, Of: 2}}, {}, {Share: &api.Share{Index: 1, Of: 2}}} {
 		t.Run(fmt.Sprint(i), func(t *testing.T) {
 			onBothDatabases(t, func(t *testing.T, f *fixture) {
+				if i == 3 { // The node then does the choosing.
+					f.inLatestProtocol()
+				}
 				f.tradeForDays()
 				scope, listed := scope, []chain.Address{f.Address(1), f.Address(5)}
 				holds := func(a chain.Address) bool { return api.ShareOf(a, 2) == scope.Share.Index }

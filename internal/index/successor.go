@@ -104,7 +104,7 @@ func (f *follower) adopt(ctx context.Context, writer *database.Writer, parent *c
 	origin := p.Origin()
 	beginsLater := p.Began > origin.Time+1 || p.Time == 0 && (f.config.SkipPast || len(f.config.Nodes.ParentURLs) == 0)
 	if kept.Seq > origin.Seq || !beginsLater {
-		rest := f.subscription(&p)
+		rest := f.subscription(&p, chain.FirstProtocol)
 		rest.Cursor, rest.FromSeq = "", p.OwnSeq(kept.Seq)+1
 		if err := catchUp(ctx, writer, parent, rest); err != nil {
 			return err

@@ -30,9 +30,9 @@ const sampledPartials = 100
 // A flow is what entered and left an account.
 type flow struct{ in, out uint64 }
 
-// Verify reads the chain's history from a node. It fails unless a database of all accounts has each final payment, in
+// Verify reads the chain's history from a node. It fails unless a database of a share of the accounts has each of their final payments, in
 // its place and with its terms, and no other; and unless the totals of a sample of accounts agree with their postings.
-func Verify(ctx context.Context, db *database.DB, node *client.Client) (Verified, error) {
+func Verify(ctx context.Context, db *database.DB, node *client.Client, share api.Share) (Verified, error) {
 	progress, err := db.Progress(ctx)
 	if err != nil {
 		return Verified{}, err
@@ -41,13 +41,19 @@ func Verify(ctx context.Context, db *database.DB, node *client.Client) (Verified
 	checks, ctx := errgroup.WithContext(ctx)
 	checks.SetLimit(runtime.GOMAXPROCS(0))
 	var totals map[chain.Address]flow
+	holds := func(account chain.Address) bool { return api.ShareOf(account, share.Of) == share.Index }
+	// It takes every receipt, so as not to share a mistake of the node's filter.
+	unwanted := func(r api.Receipt) bool {
+		named := func(account chain.Address) bool { return account != chain.Address{} && holds(account) }
+		return !r.Outcome.Settles() || share.Of > 1 && !r.HasLeg(func(leg chain.Posting) bool { return named(leg.From) || named(leg.To) })
+	}
 	for event, err := range node.Follow(ctx, api.SubscribeParams{FromSeq: 1, Signed: true}) {
 		if err != nil {
 			return report, errors.Join(checks.Wait(), err)
 		} else if event.Type != api.EventPartial {
 			continue
 		}
-		receipts := slices.DeleteFunc(event.Receipts, func(r api.Receipt) bool { return !r.Outcome.Settles() })
+		receipts := slices.DeleteFunc(event.Receipts, unwanted)
 		for i := range receipts {
 			for p := range receipts[i].Postings() {
 				if p.Debits() {
@@ -64,7 +70,7 @@ func Verify(ctx context.Context, db *database.DB, node *client.Client) (Verified
 		report.Payments += len(receipts)
 		checks.Go(func() error { return compareRows(ctx, db, event.Position.Seq, receipts) })
 		if event.Position.Seq >= report.Partials && totals == nil { // The index may have gone on meanwhile.
-			if totals, report.Partials, err = readTotals(ctx, db, sample); err != nil {
+			if totals, report.Partials, err = readTotals(ctx, db, sample, holds); err != nil {
 				return report, errors.Join(checks.Wait(), err)
 			}
 		}
@@ -96,11 +102,14 @@ func compareRows(ctx context.Context, db *database.DB, seq uint64, receipts []ap
 }
 
 // readTotals returns those of some accounts, and the final partial block that they reach.
-func readTotals(ctx context.Context, db *database.DB, accounts map[chain.Address]bool) (totals map[chain.Address]flow, final uint64, err error) {
+func readTotals(ctx context.Context, db *database.DB, accounts map[chain.Address]bool, holds func(chain.Address) bool) (totals map[chain.Address]flow, final uint64, err error) {
 	totals = map[chain.Address]flow{}
 	err = db.View(ctx, func(ctx context.Context, v *database.View) error {
 		final = v.Final
 		for account := range accounts {
+			if !holds(account) {
+				continue
+			}
 			all, err := v.DailyTotals(ctx, account, []time.Time{time.Unix(0, 0), v.Time.Time().Add(time.Hour)})
 			if err != nil {
 				return err

@@ -67,6 +67,7 @@ var parameters = map[string]string{
 	"level":          "Count the payments that have reached this level: final unless given.",
 	"logins":         "Logins by keys of the accounts concerned, for a node whose status says limited.",
 	"owner":          "The payer whose rows of payouts are asked for. Others' are left out.",
+	"payers":         "Make the share keep the receipts that its accounts pay, too.",
 	"no_receipts":    "Keep no receipts.",
 	"not_before":     "A seq that you have seen. The answer reflects at least that partial block.",
 	"number":         "The block's number: the latest final one unless given.",

@@ -213,7 +213,7 @@ func askEverything(t *testing.T, fault, fate string) {
 // openEveryStream subscribes in every way. Its result judges what came, ends the subscriptions, and returns the methods that it has used.
 func openEveryStream(f *fixture, payee chain.Address, served bool) func(source *rpctest.Node, wasCurrent, caughtUp bool) []string {
 	kinds := []api.SubscribeParams{
-		{}, {Signed: true}, {NoReceipts: true}, {Share: &api.Share{Of: 2}}, {Quiet: true, Accounts: []chain.Address{payee}},
+		{}, {Signed: true}, {NoReceipts: true}, {Share: &api.Share{Of: 2}}, {Share: &api.Share{Of: 2}, Payers: true}, {Quiet: true, Accounts: []chain.Address{payee}},
 		{FromSeq: 1}, {Cursor: api.Cursor(f.node.Feed.Start().String())}, {Logins: []string{"needless at an open node"}},
 	}
 	for field := range reflect.TypeFor[api.SubscribeParams]().Fields() {

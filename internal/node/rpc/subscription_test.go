@@ -66,6 +66,7 @@ func TestFiltersChooseTheSameReceiptsLiveAndFromTheBacklog(t *testing.T) {
 			" [1 2]":   {Accounts: []chain.Address{f.Address(1), f.Address(0), f.Address(1)}},
 			" [2]":     {Accounts: []chain.Address{f.Address(2)}},
 			" [3]":     {Share: &api.Share{Index: api.ShareOf(f.Address(4), 1000), Of: 1000}},
+			" [1]":     {Share: &api.Share{Index: api.ShareOf(f.Address(0), 1000), Of: 1000}, Payers: true},
 		}
 		inJSON, err := client.DialJSON(t.Context(), f.node.URL, client.Config{DialContext: f.DialContext})
 		must(t, err)

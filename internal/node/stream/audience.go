@@ -122,7 +122,7 @@ func (d *directory) scan(frames []*chain.Frame) []*audience {
 	}
 	all := payeesOf(frames)
 	parallel.For(len(sharing), func(i int) {
-		if matches := all.in(sharing[i].share); len(matches) > 0 {
+		if matches := all.in(sharing[i].filter); len(matches) > 0 {
 			sharing[i].hits = [][]match{matches}
 		}
 	})

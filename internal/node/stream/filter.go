@@ -14,6 +14,7 @@ import (
 type filter struct {
 	accounts map[chain.Address]struct{} // if not nil, the only test
 	share    api.Share                  // otherwise this; Of is 0 for no receipts
+	payers   bool                       // the share is of both ends of a leg
 	signed   bool
 	compact  bool // as the subscriber is
 	// endings marks the accounts' last bytes. It spares a scan nearly all its look-ups.
@@ -44,11 +45,11 @@ func newFilter(p *api.SubscribeParams, of *Subscriber) (*filter, *api.Error) {
 		p.Accounts = Distinct(p.Accounts)
 		f.accounts = make(map[chain.Address]struct{}, len(p.Accounts))
 	case p.Share != nil:
-		f.share = *p.Share
+		f.share, f.payers = *p.Share, p.Payers
 	default:
 		f.share.Of = 1
 	}
-	description := fmt.Append(nil, f.share, f.signed, f.compact)
+	description := fmt.Append(nil, f.share, f.payers, f.signed, f.compact)
 	for _, account := range p.Accounts {
 		f.accounts[account], f.endings[account[len(account)-1]] = struct{}{}, true
 		description = append(description, account[:]...)
@@ -101,7 +102,7 @@ func (f *filter) keeps(r *chain.Receipt) bool {
 
 func (f *filter) keepsLeg(from, to *chain.Address) bool {
 	if f.accounts == nil {
-		return api.ShareOf(*to, f.share.Of) == f.share.Index
+		return api.ShareOf(*to, f.share.Of) == f.share.Index || f.payers && api.ShareOf(*from, f.share.Of) == f.share.Index
 	}
 	return f.follows(from) || f.follows(to)
 }

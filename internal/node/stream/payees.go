@@ -1,7 +1,6 @@
 package stream
 
 import (
-	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/node/parallel"
 )
@@ -16,8 +15,8 @@ type payeePiece struct {
 }
 
 type legTo struct {
-	payee chain.Address
-	index int32
+	payer, payee chain.Address
+	index        int32
 }
 
 func payeesOf(frames []*chain.Frame) (all payees) {
@@ -36,22 +35,22 @@ func (p *payeePiece) read() {
 	for i := p.first; i < end; i++ {
 		r := &p.frame.Receipts[i]
 		if r.IsPlain() {
-			legs = append(legs, legTo{r.Payee, int32(i)})
+			legs = append(legs, legTo{r.Payer, r.Payee, int32(i)})
 			continue
 		}
 		for leg := range r.Legs() {
-			legs = append(legs, legTo{leg.To, int32(i)})
+			legs = append(legs, legTo{leg.From, leg.To, int32(i)})
 		}
 	}
 	p.legs = legs
 }
 
-// in returns the receipts that have a payee in the share.
-func (all payees) in(share api.Share) (matches []match) {
+// in returns the receipts that pass the filter of a share.
+func (all payees) in(f *filter) (matches []match) {
 	for _, piece := range all {
 		last := int32(-1)
 		for i := range piece.legs {
-			if leg := &piece.legs[i]; leg.index != last && api.ShareOf(leg.payee, share.Of) == share.Index {
+			if leg := &piece.legs[i]; leg.index != last && f.keepsLeg(&leg.payer, &leg.payee) {
 				matches, last = append(matches, match{piece.frame, int(leg.index)}), leg.index
 			}
 		}

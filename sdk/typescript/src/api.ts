@@ -482,6 +482,8 @@ export interface SubscribeParams {
   accounts?: string[];
   /** Or keep those of one share of all payees. */
   share?: { index: number; of: number };
+  /** Makes the share keep the receipts that its accounts pay, too. Shares then overlap. */
+  payers?: boolean;
   no_receipts?: boolean;
   /** Add the headers and certificates. */
   signed?: boolean;

@@ -30,6 +30,7 @@ export const SUBSCRIPTION: Members<SubscribeParams> = {
   from_seq: 1,
   accounts: 1,
   share: 1,
+  payers: 1,
   no_receipts: 1,
   signed: 1,
   quiet: 1,
