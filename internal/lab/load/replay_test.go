@@ -30,6 +30,8 @@ var (
 	replayDuration = flag.Duration("replay.duration", 8*time.Second, "of the recording, of which the second half is measured")
 	replayAccounts = flag.Int("replay.accounts", 3_000_000, "opening accounts")
 	replayRetail   = flag.Bool("replay.retail", false, "the retail mix, with a busy shop and new accounts")
+	replayAhead    = flag.Bool("replay.ahead", true, "execute and stream during the beat")
+	replayReader   = flag.Bool("replay.reader", false, "add a read node, which shares the processors")
 	replayReserve  = flag.Uint64("replay.reserve", 0, "MiB of memory to reserve")
 )
 
@@ -40,8 +42,8 @@ func BenchmarkReplay(b *testing.B) {
 		<-heap.Reserve(b.Context(), *replayReserve*heap.MiB)
 	}
 	for b.Loop() {
-		r := recording.play(b)
-		for name, waits := range map[string]*Waits{"checked": &r.checked, "executed": &r.executed, "synced": &r.synced} {
+		r := recording.play(b, *replayAhead, *replayReader)
+		for name, waits := range map[string]*Waits{"checked": &r.checked, "executed": &r.executed, "synced": &r.synced, "beat-to-signed": &r.signed, "beat-to-read": &r.read} {
 			b.ReportMetric(float64(waits.Quantile(0.5)), name+"-p50-ms")
 			b.ReportMetric(float64(waits.Quantile(0.99)), name+"-p99-ms")
 		}
@@ -55,9 +57,12 @@ func BenchmarkReplay(b *testing.B) {
 func TestAReplayExecutesEveryRecordedPaymentAndKeepsTheirPace(t *testing.T) {
 	recording := record(t, 2000, 1500*time.Millisecond, 5000, true)
 	began := time.Now()
-	r := recording.play(t)
+	r := recording.play(t, true, true)
 	if r.payments != recording.payments || r.paid < r.payments*8/10 || r.measured == 0 || r.Locked().Header.Block < 2 || time.Since(began) < recording.duration {
 		t.Errorf("of %d payments it executed %d, paid %d and measured %d, up to block %d, in %v", recording.payments, r.payments, r.paid, r.measured, r.Locked().Header.Block, time.Since(began))
+	}
+	if got := r.reader.Head().Header; got != r.Head().Header {
+		t.Errorf("the read node has got to partial block %d", got.Seq)
 	}
 }
 
@@ -152,6 +157,13 @@ type replay struct {
 	*chaintest.Node
 	t     testing.TB
 	start time.Time
+	// planned begins the next partial block. It is the loop's.
+	planned []pooledSub
+	ahead   bool
+	woken   chan struct{}
+	// reader may be nil. beats has the time of each partial block that it is to fetch.
+	reader *chaintest.Node
+	beats  chan shownPartial
 
 	mu sync.Mutex
 	// pool holds the checked sub-blocks, and unsynced the executed ones.
@@ -160,9 +172,11 @@ type replay struct {
 
 	// The waits count from a sub-block's time, once for each. They and the figures up to lasted are of the recording's second half.
 	checked, executed, synced Waits
-	measured                  int
-	cpu, loopBusy, lasted     time.Duration
-	payments, paid            int
+	// These two count from a beat.
+	signed, read          Waits
+	measured              int
+	cpu, loopBusy, lasted time.Duration
+	payments, paid        int
 }
 
 type pooledSub struct {
@@ -171,9 +185,13 @@ type pooledSub struct {
 	prepared replica.Prepared
 }
 
-func (rec *recording) play(t testing.TB) *replay {
+func (rec *recording) play(t testing.TB, ahead, withReader bool) *replay {
 	r := &replay{recording: rec, t: t, Node: rec.network.NewNodeIn(t.TempDir(), replica.Options{SideBySide: parallel.For, CheckpointEvery: 1 << 40})}
 	defer r.Store.Close()
+	r.ahead, r.woken, r.beats = ahead, make(chan struct{}, 1), make(chan shownPartial, 1<<16)
+	if withReader {
+		r.reader = rec.network.NewNode(replica.Options{SideBySide: parallel.For, CheckpointEvery: 1 << 40, LazyRoots: true})
+	}
 	runtime.GC()
 	batches, syncs, chores, choreDone := make(chan []recordedSub, len(rec.subs)), make(chan uint64, 1<<16), make(chan *replica.Chore, 1), make(chan struct{}, 1)
 	r.start = time.Now()
@@ -190,7 +208,13 @@ func (rec *recording) play(t testing.TB) *replay {
 			choreDone <- struct{}{}
 		}
 	})
+	stages.Go(r.speculate)
+	if withReader {
+		stages.Go(r.follow)
+	}
 	r.loop(syncs, chores, choreDone)
+	close(r.woken)
+	close(r.beats)
 	close(syncs)
 	close(chores)
 	stages.Wait()
@@ -280,11 +304,14 @@ func (r *replay) loop(syncs chan<- uint64, chores chan<- *replica.Chore, choreDo
 	for due := chain.PartialInterval; r.payments < r.recording.payments; {
 		var began time.Duration
 		select {
+		case <-r.planTimer(due):
+			began = r.now()
+			r.plan()
 		case <-choreDone:
 			began, working = r.now(), false
 		case <-time.After(due - r.now()):
 			began, due = r.now(), due+chain.PartialInterval
-			r.beat(syncs)
+			r.beat(syncs, due-chain.PartialInterval)
 		}
 		if chore := r.Chore(); chore != nil && !working {
 			working = true
@@ -298,26 +325,31 @@ func (r *replay) loop(syncs chan<- uint64, chores chan<- *replica.Chore, choreDo
 	r.measured, r.cpu, r.loopBusy, r.lasted = r.payments-paymentsBefore, processorTime()-cpuBefore, busy, r.now()-from
 }
 
-// take returns as many of the checked sub-blocks as a partial block holds.
-func (r *replay) take() (taken []pooledSub) {
+// take adds as many of the checked sub-blocks to the plan as a partial block holds, and returns the lists of it all.
+func (r *replay) take() (subs []*chain.SubBlock, prepared []replica.Prepared) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	count := 0
-	for size := 0; count < len(r.pool) && size+len(r.pool[count].sub.Payments) <= chain.ProposedPayments; count++ {
-		size += len(r.pool[count].sub.Payments)
+	all, size := append(r.planned, r.pool...), 0 //nolint:gocritic // The plan grows in place.
+	for _, pooled := range all {
+		if size += len(pooled.sub.Payments); size > chain.ProposedPayments {
+			break
+		}
+		subs, prepared = append(subs, pooled.sub), append(prepared, pooled.prepared)
 	}
-	taken, r.pool = r.pool[:count], slices.Clone(r.pool[count:])
-	return taken
+	r.planned, r.pool = all[:len(subs)], slices.Clone(all[len(subs):])
+	return subs, prepared
 }
 
 // beat does to the replica what a validator does for one partial block, and for the lock on an earlier one.
-func (r *replay) beat(syncs chan<- uint64) {
-	taken, head := r.take(), r.Head()
-	whole, prepared := &chain.Whole{Partial: chain.Partial{Header: head.Header.Child()}}, make([]replica.Prepared, len(taken))
-	for i, pooled := range taken {
-		whole.SubBlocks, whole.Refs, prepared[i] = append(whole.SubBlocks, pooled.sub), append(whole.Refs, pooled.sub.Ref()), pooled.prepared
+func (r *replay) beat(syncs chan<- uint64, due time.Duration) {
+	subs, prepared := r.take()
+	taken, head := r.planned, r.Head()
+	whole := &chain.Whole{Partial: chain.Partial{Header: head.Header.Child()}, SubBlocks: subs}
+	for _, sub := range subs {
+		whole.Refs = append(whole.Refs, sub.Ref())
 	}
-	whole.Term, whole.Index, whole.Closes, whole.Slot = r.Term, head.Header.Index+1, whole.Part == chain.PartialsPerBlock, max(whole.Slot, r.network.Slot)
+	r.planned = nil
+	whole.Term, whole.Index, whole.Closes, whole.Slot = r.Term, head.Header.Index+1, whole.Part == chain.PartialsPerBlock, r.nextSlot()
 	if next := whole.StateBlock + 1; whole.Closes || r.RootReady(next) { // A root that is late holds the loop up.
 		if root, ok := r.StateRoot(next); ok {
 			whole.StateBlock, whole.StateRoot = next, root
@@ -329,9 +361,12 @@ func (r *replay) beat(syncs chan<- uint64) {
 	whole.Extension = executed.Header.Extension
 	whole.Sign(r.network.Network.ID, r.network.ValidatorKeys[0])
 	executed.Header = whole.Header
+	r.noteBeat(&r.signed, due)
 	r.Adopt(executed)
 	r.Store.PutShared(store.Wholes, whole.Seq, r.Bodies.EncodeWhole(whole))
-	r.Show(whole.Seq)
+	if r.Show(whole.Seq); r.reader != nil {
+		r.beats <- shownPartial{&executed.Frame, due}
+	}
 	if locked := min(max(whole.Seq, lockLag)-lockLag, r.syncedSeq.Load()); locked > r.Locked().Header.Seq {
 		r.Lock(r.network.Certify(&r.At(locked).Header))
 	}

@@ -1,0 +1,111 @@
+package load
+
+import (
+	"time"
+
+	"kestrel/chain"
+	"kestrel/internal/state/receiptblock"
+	"kestrel/internal/state/replica"
+)
+
+// planLeads are about how long before the beat a proposer adds to its plan.
+var planLeads = [...]time.Duration{70, 42, 25, 15, 9, 5, 2}
+
+// planTimer fires when the next plan is due, or never.
+func (r *replay) planTimer(beat time.Duration) <-chan time.Time {
+	for _, lead := range planLeads {
+		if left := beat - lead*time.Millisecond - r.now(); left > 0 && r.ahead {
+			return time.After(left)
+		}
+	}
+	return nil
+}
+
+func (r *replay) nextSlot() chain.Slot { return max(r.Head().Header.Child().Slot, r.network.Slot) }
+
+func (r *replay) plan() {
+	subs, prepared := r.take()
+	r.Expect(r.Term.Epoch(), r.nextSlot(), subs, prepared)
+	select {
+	case r.woken <- struct{}{}:
+	default:
+	}
+}
+
+func (r *replay) speculate() {
+	for range r.woken {
+		for r.Speculator.Busy() {
+			r.Speculator.Step()
+		}
+	}
+}
+
+// noteBeat is for one goroutine at a time for each figure.
+func (r *replay) noteBeat(waits *Waits, due time.Duration) {
+	if due >= r.duration/2 {
+		waits.Add(InMillis(r.now() - due))
+	}
+}
+
+type shownPartial struct {
+	*chain.Frame
+	due time.Duration
+}
+
+// follow is a read node's one goroutine, without the link. It does its chores when nothing else waits.
+func (r *replay) follow() {
+	ready := make(chan struct{})
+	close(ready)
+	for ahead, chores := r.Ahead.Latest(), ready; ; {
+		if len(r.beats) > 0 || ahead != r.Ahead.Latest() {
+			chores = nil
+		}
+		select {
+		case <-chores:
+			if !r.reader.Work() {
+				chores = nil
+			}
+			continue
+		case <-ahead.Superseded():
+			if ahead = r.Ahead.Latest(); ahead.Parent != r.reader.Head().Header.Hash && len(r.beats) > 0 {
+				r.readPartial(<-r.beats)
+			}
+			r.reader.ExecuteAhead(ahead.Parent, ahead.Slot, bytesOf(ahead.Runs))
+		case shown, more := <-r.beats:
+			if !more {
+				return
+			}
+			r.readPartial(shown)
+		}
+		chores = ready
+	}
+}
+
+func bytesOf(runs []receiptblock.Run) (all [][]byte) {
+	for _, run := range runs {
+		all = append(all, run.Bytes)
+	}
+	return all
+}
+
+func (r *replay) readPartial(shown shownPartial) {
+	n, h := r.reader, &shown.Header
+	frame, err := replica.InRuns(h, bytesOf(r.Runs(shown.Frame)))
+	if !r.ahead || h.Count == 0 {
+		frame, err = n.DecodeFrame(r.AppendFrame(nil, shown.Frame))
+	}
+	var executed *replica.Executed
+	if err == nil {
+		executed, err = n.VerifyDecoded(n.Head(), frame)
+	}
+	if err != nil {
+		r.t.Error(err)
+		return
+	}
+	n.Adopt(executed)
+	n.Show(h.Seq)
+	if r.noteBeat(&r.read, shown.due); h.Seq > lockLag {
+		n.Lock(r.network.Certify(&n.At(h.Seq - lockLag).Header))
+	}
+	n.Store.Commit()
+}
