@@ -95,7 +95,7 @@ func (a *assembly) isBeginningOf(f Decoded) bool {
 	if len(a.receipts) > len(f.Receipts) || len(a.roots) > len(f.roots) || !slices.Equal(a.roots, f.roots[:len(a.roots)]) {
 		return false
 	}
-	for i := range a.receipts {
+	for i := 0; i < len(a.receipts) && &a.receipts[0] != &f.Receipts[0]; i++ {
 		if a.receipts[i].Signer != f.Receipts[i].Signer {
 			return false
 		}
@@ -127,7 +127,7 @@ func (r *Writer) completeRuns(parent *Executed, frame Decoded) (Decoded, error) 
 			return Decoded{}, err
 		}
 		f.Header = *h
-		return f, r.checkReceipts(f)
+		return r.checkReceipts(f)
 	}
 	if a := r.streamed.assembly; a != nil && a.parent == parent && a.slot == h.Slot && len(a.receipts) <= int(h.Count) {
 		a.room = int(h.Count)

@@ -7,6 +7,7 @@ import (
 	"kestrel/chain"
 	"kestrel/internal/state/ledger"
 	"kestrel/internal/state/receiptblock"
+	"kestrel/internal/state/slicing"
 )
 
 // A site is all that the execution of a partial block rests on, apart from its payments.
@@ -26,6 +27,8 @@ type assembly struct {
 	replica   *Reader
 	ancestors chain.Accumulator
 	layer     *ledger.OpenLayer
+	// slices is nil in a version without them.
+	slices *slicing.Commitment
 	// room is about how many payments it will have.
 	room int
 
@@ -44,6 +47,9 @@ var idleLeafLists = sync.Pool{New: func() any { return new([]chain.Hash) }}
 func (r *Writer) assemble(at site, room int) *assembly {
 	a := &assembly{site: at, replica: r.Reader, ancestors: at.parent.lineage(), room: room, receipts: []chain.Receipt{}}
 	a.layer = r.after(a.ancestors).Begin(at.parent.layer, at.committee, at.slot, room)
+	if at.committee.Version().Rules().Slices {
+		a.slices = at.parent.homes.Begin()
+	}
 	return a
 }
 
@@ -120,9 +126,12 @@ func (a *assembly) settleShares() {
 	a.runs = a.replica.appendRuns(a.runs, a.receipts[:full], a.parties, a.slot)
 }
 
-// offer lets the node's followers have the runs so far.
+// offer lets the node's followers have the runs so far, and then sorts those into their slices.
 func (a *assembly) offer() {
 	a.replica.Ahead.offer(Beginning{Parent: a.parent.Header.Hash, Seq: a.parent.Header.Seq + 1, Slot: a.slot, Runs: a.runs})
+	if a.slices != nil {
+		a.slices.Add(a.receipts, a.replica.sideBySide)
+	}
 }
 
 // finish is close for payments whose outcomes were not known. It also sets the header's Count and Receipts.
@@ -136,8 +145,18 @@ func (a *assembly) finish() *Executed {
 
 // close is the assembly's last use. Of the header it sets only Ancestors and Extension.
 func (a *assembly) close() *Executed {
-	executed := &Executed{layer: a.layer.Close(), parties: a.parties, runs: a.runs, ancestors: a.ancestors}
-	executed.governance, executed.Receipts = executed.layer.Governance(), a.receipts
-	executed.Header.Ancestors, executed.Header.Extension = a.ancestors.Root(), a.replica.commitToSlices(a.parent, executed)
+	executed := &Executed{Frame: chain.Frame{Receipts: a.receipts}, homes: a.parent.homes, parties: a.parties, runs: a.runs, ancestors: a.ancestors}
+	jobs := []func(){func() { executed.layer = a.layer.Close() }, func() {
+		if a.slices != nil {
+			executed.Header.Extension, executed.homes = a.slices.Finish(a.parent.layer.Seq()+1, a.receipts, a.replica.sideBySide)
+		}
+	}}
+	if len(a.receipts) < shareLength {
+		jobs[0]()
+		jobs[1]()
+	} else {
+		a.replica.sideBySide(len(jobs), func(i int) { jobs[i]() })
+	}
+	executed.governance, executed.Header.Ancestors = executed.layer.Governance(), a.ancestors.Root()
 	return executed
 }

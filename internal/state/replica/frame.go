@@ -67,6 +67,8 @@ type Decoded struct {
 	runs  []receiptblock.Run
 	// cut is set by [Sliced.DecodeCut].
 	cut *slicing.Cut
+	// checkedBy is the committee by whose version the header's commitments have been checked, or nil.
+	checkedBy *chain.Committee
 }
 
 // Postponed reports whether the frame is still without its receipts.
@@ -120,22 +122,21 @@ func (bs *Blocks) decode(parent *Executed, h *chain.Header, data []byte, runLeng
 	if !named || !bs.identify(parent, decoded, 0) {
 		return Decoded{Frame: &chain.Frame{Header: *h}, postponed: slices.Clone(data), runLength: runLength}, nil
 	}
-	if err := bs.checkReceipts(decoded); err != nil {
-		return Decoded{}, err
-	}
-	return decoded, nil
+	return bs.checkReceipts(decoded)
 }
 
 // checkReceipts fails unless the receipts that have been identified are those of the header.
-func (bs *Blocks) checkReceipts(f Decoded) error {
+func (bs *Blocks) checkReceipts(f Decoded) (Decoded, error) {
 	h := &f.Header
 	if chain.Fold(slices.Clone(f.roots)) != h.Receipts {
-		return fmt.Errorf("%w: the receipts of partial block %d differ from its header", chain.ErrMalformed, h.Seq)
+		return Decoded{}, fmt.Errorf("%w: the receipts of partial block %d differ from its header", chain.ErrMalformed, h.Seq)
 	}
-	if committee := bs.Network().CommitteeOf(h.Term.Epoch()); committee != nil { // Otherwise the header is refused.
-		return h.CheckCommitments(f.Receipts, committee.Version())
+	if f.checkedBy = bs.Network().CommitteeOf(h.Term.Epoch()); f.checkedBy != nil { // Otherwise the header is refused.
+		if err := h.CheckCommitments(f.Receipts, f.checkedBy.Version()); err != nil {
+			return Decoded{}, err
+		}
 	}
-	return nil
+	return f, nil
 }
 
 // identify sets the addresses and ids of receipts that have been read, and their roots, from a share on. It reports whether it knew every account's number.

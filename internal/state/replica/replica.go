@@ -193,8 +193,10 @@ func (r *Writer) VerifyDecoded(parent *Executed, frame Decoded) (*Executed, erro
 		return nil, err
 	}
 	committee := r.Epochs.committeeOf(frame.Header.Term.Epoch())
-	if err := frame.Header.CheckCommitments(frame.Receipts, committee.Version()); err != nil {
-		return nil, err
+	if frame.checkedBy == nil || frame.checkedBy != committee {
+		if err := frame.Header.CheckCommitments(frame.Receipts, committee.Version()); err != nil {
+			return nil, err
+		}
 	}
 	r.executing.Lock()
 	defer r.executing.Unlock()

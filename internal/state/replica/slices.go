@@ -7,14 +7,6 @@ import (
 	"kestrel/internal/state/slicing"
 )
 
-// commitToSlices sets the homes of a partial block whose payments have executed, and returns the extension that its header must have.
-func (f *folder) commitToSlices(parent, executed *Executed) (extension chain.Hash) {
-	if executed.homes = parent.homes; executed.Protocol().Rules().Slices {
-		extension, executed.homes = parent.homes.Commit(executed.layer.Seq(), executed.Receipts, f.sideBySide)
-	}
-	return extension
-}
-
 // Slices cuts the shown chain for the nodes that follow only some accounts.
 type Slices struct {
 	blocks *Blocks
