@@ -89,12 +89,12 @@ func (c *Core) readsPlans(v chain.Validator) bool {
 // lead adds to our plan for the next partial block, if enough has arrived. On congested links that would only take room.
 func (p *planner) lead(next chain.Header, readsPlans func(chain.Validator) bool) (wake time.Duration) {
 	e, due := &p.expected, p.Clock.SteadyAt(next.Due())
-	if at := max(e.nextAt, due-firstPlan); p.Now < at {
-		return at
-	}
 	planned := chain.CountPayments(e.subs)
 	if p.health.Congested() || planned > 0 && e.slot != next.Slot || planned >= p.mempool.EarlyRoom() || p.mempool.Unexecuted() < planned+p.least {
 		return env.Never
+	}
+	if at := max(e.nextAt, due-firstPlan); p.Now < at {
+		return at
 	}
 	e.nextAt = p.Now + max((due-p.Now)*2/5, planInterval)
 	subs, ok := p.log.Pool.Reorder(e.subs, p.mempool.SelectEarly(next.Slot))
