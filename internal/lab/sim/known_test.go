@@ -11,7 +11,7 @@ import (
 
 // knownMisses has how many of a weather's first hundred seeds had each kind of miss. Lower a figure with its cure, and never raise one.
 var knownMisses = map[Weather]map[Miss]int{
-	loopOverload:          {TooLittle: 100, LateVerdict: 2},
+	loopOverload:          {TooLittle: 4, LateVerdict: 2},
 	loopOverloadWithSlack: {LateVerdict: 1},
 	linkOverload:          {LateVerdict: 1, NeedlessRevocation: 1},
 	siteOverload:          {NeedlessRefusal: 36, WrongCode: 15, Dropped: 1, LateVerdict: 1, NeedlessRevocation: 1, TooLittle: 1},
