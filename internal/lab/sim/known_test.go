@@ -161,14 +161,16 @@ func amongFive(t *testing.T, change func(h *host, all []*host), misses ...Miss) 
 	return seeds
 }
 
-func TestKnownIssueLinksThatBeginToLoseLargePacketsDropPayments(t *testing.T) {
+func TestLinksThatBeginToLoseLargePacketsDropNoPayment(t *testing.T) {
 	seeds := amongFive(t, func(h *host, all []*host) {
 		h.largest = map[*host]int{}
 		for _, to := range all {
 			h.largest[to] = 1000
 		}
-	}, Dropped)
-	knownissue.Expect(t, "accepted payments are dropped", seeds > 0)
+	}, Dropped, LateVerdict, NeedlessRefusal)
+	if seeds > 0 {
+		t.Error("payments are dropped, late or refused")
+	}
 }
 
 func TestKnownIssueUplinksThatAllFillMakeVerdictsLate(t *testing.T) {

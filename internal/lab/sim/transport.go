@@ -181,12 +181,19 @@ func (p *path) probe() { p.sendDatagrams(new(datagram.Message)) }
 
 // An assembly is a message that has arrived once enough different shards of it have.
 type assembly struct {
-	shards  [2]uint64
-	count   int
+	shards [3]uint64
+	count  int
+	// needed tells a copy in smaller packets from the original, whose shards are of no use to it.
+	needed  int
 	deliver func()
 }
 
 func (a *assembly) add(index, needed int) {
+	if needed < a.needed {
+		return
+	} else if needed > a.needed {
+		*a = assembly{needed: needed, deliver: a.deliver}
+	}
 	if word, bit := &a.shards[index/64], uint64(1)<<(index%64); *word&bit == 0 {
 		if *word, a.count = *word|bit, a.count+1; a.count == needed {
 			a.deliver()

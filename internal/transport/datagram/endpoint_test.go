@@ -159,7 +159,7 @@ func content(size int) []byte {
 
 func TestACleanPathCarriesEverySizeWithoutParity(t *testing.T) {
 	simulate(t, 2, func(t *testing.T, n *fakeNetwork) {
-		for size, want := range map[int]int{1: 1, maxShard: 1, maxShard + 1: 2, 12000: 10, MaxMessage: maxShards} {
+		for size, want := range map[int]int{1: 1, maxShard: 1, maxShard + 1: 2, 12000: 10, MaxMessage: (MaxMessage + maxShard - 1) / maxShard} {
 			packets := n.sendCounting(1, content(size), true)
 			if len(packets) != want || len(packets[0]) > MaxPacket {
 				t.Errorf("%d bytes took %d packets of %d", size, len(packets), len(packets[0]))
@@ -376,8 +376,8 @@ func TestAnyLargeEnoughSetOfShardsRebuildsTheMessage(t *testing.T) {
 	random := rand.New(rand.NewPCG(5, 6))
 	for i := range uint64(300) {
 		message := content(1 + random.IntN(MaxMessage>>(i%8)))
-		count, _ := layout(len(message), false)
-		shards := split(message, false, maxParity(count))
+		count, _ := layout(len(message), ordinary)
+		shards := split(message, ordinary, maxParity(count))
 		for arrived, index := range random.Perm(len(shards)) {
 			got := a.add(&packet{sequence: 100*i + uint64(index), offset: uint16(index), index: index, length: len(message), shard: shards[index]})
 			if complete := arrived+1 == count; complete && !bytes.Equal(got, message) || !complete && got != nil {

@@ -47,17 +47,18 @@ type Message struct {
 	lost                 []int
 	// spare is how many more of its packets may be lost before one must be sent again.
 	spare int
-	// losses counts its packets that were lost.
-	losses int
-	// large says that it goes in large packets, and replaced that a copy in ordinary ones has taken its place.
-	large, replaced bool
+	// These count its packets that were lost, and that have arrived.
+	losses, delivered int
+	gauge             gauge
+	// replaced says that a copy in smaller packets has taken its place.
+	replaced bool
 	// cut holds the shards' bytes. Only the goroutine that writes packets touches it.
 	cut [][]byte
 }
 
 func (m *Message) shard(index int) []byte {
 	if m.cut == nil {
-		m.cut = split(m.Data, m.large, m.parity)
+		m.cut = split(m.Data, m.gauge, m.parity)
 	}
 	return m.cut[index]
 }
@@ -147,7 +148,7 @@ func (f *flow) ready(now time.Time) *Message {
 	if len(f.queue) == 0 {
 		return nil
 	}
-	if _, size := layout(len(f.queue[0].Data), f.queue[0].large); f.inFlight > 0 && f.inFlight+size > f.window.Size() {
+	if _, size := layout(len(f.queue[0].Data), f.queue[0].gauge); f.inFlight > 0 && f.inFlight+size > f.window.Size() {
 		return nil
 	}
 	return f.queue[0]
@@ -176,14 +177,16 @@ func (f *flow) acknowledge(now time.Time, highest uint64, a acknowledgement) (lo
 		p := f.flying[covered]
 		p.InFlight, f.inFlight = max(p.InFlight, f.inFlight), f.inFlight-p.Size
 		if !a.lacks(highest - p.sequence) {
+			p.message.delivered++
 			f.window.Delivered(now, p.Packet, feedback)
 			continue
 		}
 		f.window.Lost(now, p.Packet, feedback)
 		p.message.losses++
 		lostAgain = lostAgain || p.message.losses > 1
-		if m := p.message; m.large {
-			f.shrink(m)
+		if m := p.message; m.gauge == large || m.replaced {
+			f.lostLarge = f.lostLarge || m.gauge == large
+			f.recut(m, ordinary)
 		} else if m.spare > 0 {
 			m.spare--
 		} else if m.lost = append(m.lost, p.index); !slices.Contains(f.queue, m) {

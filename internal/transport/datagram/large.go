@@ -2,7 +2,6 @@ package datagram
 
 import (
 	"net/netip"
-	"slices"
 	"time"
 )
 
@@ -56,7 +55,7 @@ func (z *sizer) lost(now time.Time) {
 
 // largeProbe returns a large packet without a message.
 func (s *session) largeProbe(now time.Time, clock timestamp) Packet {
-	p := s.nextPacket(now, clock, &Message{shards: 1, large: true})
+	p := s.nextPacket(now, clock, &Message{shards: 1, gauge: large})
 	p.Size, p.shard = largePacket, padding[:]
 	s.sizer.out, s.sizer.sequence = true, p.sequence
 	return p
@@ -65,18 +64,6 @@ func (s *session) largeProbe(now time.Time, clock timestamp) Packet {
 // sendsLarge reports whether a message is to go in large packets. Only one that would be sent again may, and only on a path in good health.
 func (s *session) sendsLarge(now time.Time, m *Message) bool {
 	return s.sizer.allowed && s.sizer.passed && m.Priority != Immediate && len(m.Data) > maxShard && m.parity == 0 && !s.flow.window.Congested(now)
-}
-
-// shrink gives up a message's large packets, which may no longer get through, and queues all of it again in ordinary ones.
-func (f *flow) shrink(m *Message) {
-	if f.lostLarge = true; m.replaced {
-		return
-	}
-	m.replaced = true
-	f.queue = slices.DeleteFunc(f.queue, func(queued *Message) bool { return queued == m })
-	small := &Message{Data: m.Data, Priority: m.Priority, Context: m.Context, queuedAt: m.queuedAt}
-	small.shards, _ = layout(len(m.Data), false)
-	f.insert(small)
 }
 
 // reviewRoute tells the session whether it may try large packets.

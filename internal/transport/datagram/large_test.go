@@ -34,7 +34,7 @@ func (n *fakeNetwork) push(t *testing.T) (largest int) {
 func TestLargePacketsNeedTheHostAndThePath(t *testing.T) {
 	for name, c := range map[string]struct {
 		hostMTU, pathMTU int
-		large            bool
+		jumbo            bool
 	}{
 		"all":            {9000, 9000, true},
 		"a small MTU":    {1500, 9000, false},
@@ -43,7 +43,7 @@ func TestLargePacketsNeedTheHostAndThePath(t *testing.T) {
 		simulate(t, 2, func(t *testing.T, n *fakeNetwork) {
 			n.locked(func() { n.hostMTU, n.pathMTU = c.hostMTU, c.pathMTU })
 			n.traffic(30 * time.Second)
-			if largest, status := n.push(t), n.nodes[0].Path(1).Status(); largest > MaxPacket != c.large || status.State < Quiet || status.Loss > 0.001 {
+			if largest, status := n.push(t), n.nodes[0].Path(1).Status(); largest > MaxPacket != c.jumbo || status.State < Quiet || status.Loss > 0.001 {
 				t.Errorf("%s: packets of %d bytes, and %+v", name, largest, status)
 			}
 		})

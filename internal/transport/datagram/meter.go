@@ -59,12 +59,14 @@ func (m *Meter) Send(packets []Packet, now time.Time, message *Message, pooledLo
 			s.sparedUntil = now.Add(lapse / 2)
 		}
 		message.queuedAt = now
-		message.shards, _ = layout(len(message.Data), false)
+		message.gauge = s.gaugeFor(message)
+		message.shards, _ = layout(len(message.Data), message.gauge)
 		if message.Protect && (message.Priority == Immediate || m.roundTrip.Value() >= nearRoundTrip && !s.flow.window.Congested(now)) {
 			message.parity = parityFor(message.shards, max(m.loss.random(), pooledLoss))
 		}
-		if message.large = s.sendsLarge(now, message); message.large {
-			message.shards, _ = layout(len(message.Data), true)
+		if s.sendsLarge(now, message) {
+			message.gauge = large
+			message.shards, _ = layout(len(message.Data), large)
 		}
 		if message.Priority != Immediate {
 			s.flow.add(message)

@@ -31,7 +31,7 @@ const (
 	flagAsk
 	flagRerouted
 	flagLarge
-	flagsEnd
+	flagSmall
 )
 
 // A timestamp is a time in microseconds on its sender's steady clock. It wraps every 71 minutes.
@@ -59,8 +59,8 @@ type packet struct {
 
 	// offset is how many packets ago the message began, so sequence minus offset identifies the message.
 	offset uint16
-	length int  // of the whole message, or 0 in a probe
-	large  bool // says that the message is cut into large shards
+	length int // of the whole message, or 0 in a probe
+	gauge  gauge
 	index  int
 	shard  []byte
 }
@@ -71,7 +71,7 @@ func (p *packet) appendPlain(b []byte, ssrc uint32) []byte {
 	b = binary.BigEndian.AppendUint32(b, uint32(p.sent))
 	b = binary.BigEndian.AppendUint32(b, ssrc)
 	var flags byte
-	for bit, set := range [...]bool{p.hasEcho, p.unlinked, p.hasAck, p.ask, p.ack.rerouted, p.large} {
+	for bit, set := range [...]bool{p.hasEcho, p.unlinked, p.hasAck, p.ask, p.ack.rerouted, p.gauge == large, p.gauge == small} {
 		if set {
 			flags |= 1 << bit
 		}
@@ -112,13 +112,16 @@ func parsePlain(data []byte, rollovers uint32) (p packet, ok bool) {
 		},
 		offset: binary.BigEndian.Uint16(header[18:]),
 		length: int(binary.BigEndian.Uint16(header[20:])),
-		large:  header[0]&flagLarge != 0,
+		gauge:  gauge(header[0] / flagLarge),
 		index:  int(header[22]),
 		shard:  header[headerSize:],
 	}
-	shards, size := layout(p.length, p.large)
-	padded := p.length == 0 && len(p.shard) == shardLimit(p.large)
-	return p, header[0] < flagsEnd && (len(p.shard) == size || padded) && p.index < shards+maxParity(shards)
+	if p.gauge > small { // both flags, or an unknown one
+		return p, false
+	}
+	shards, size := layout(p.length, p.gauge)
+	padded := p.length == 0 && len(p.shard) == p.gauge.shardLimit()
+	return p, (len(p.shard) == size || padded) && p.index < shards+maxParity(shards)
 }
 
 // peekSSRC returns the session that a datagram claims to belong to, unless it cannot be a packet of ours.

@@ -50,6 +50,8 @@ type Path struct {
 
 	mutex sync.Mutex
 	meter Meter
+	// oldPeer is for the next session.
+	oldPeer bool
 	// The two ends do not change keys at the same moment, so the previous session can still receive.
 	previous *session
 }
@@ -69,7 +71,7 @@ func (p *Path) Open(secret *[SecretSize]byte, address netip.AddrPort, onUnlinked
 	}
 	p.mutex.Lock()
 	p.previous = p.meter.current
-	p.meter.current = &session{in: in, out: out, address: address, follows: !address.IsValid(), onUnlinked: onUnlinked}
+	p.meter.current = &session{in: in, out: out, address: address, follows: !address.IsValid(), oldPeer: p.oldPeer, onUnlinked: onUnlinked}
 	p.mutex.Unlock()
 	p.probe()
 	return nil

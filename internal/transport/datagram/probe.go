@@ -5,6 +5,8 @@ import "time"
 const (
 	// A path is Faulty once it has lost faultyDoubt more full-sized probes than it has delivered, and until it has made up for them all.
 	faultyDoubt, mostDoubt = 3, 6
+	// It is narrow once it has lost narrowAfter of them in a row.
+	narrowAfter = 2
 	// These follow a probe: while the verdict is open, on a path that keeps losing them, and on one that has passed.
 	probePause, faultyPause, passedPause = 50 * time.Millisecond, 500 * time.Millisecond, 2 * time.Second
 	// queuePause follows a report of a long queue. A probe that is lost there proves nothing, and takes the room of a sub-block.
@@ -22,6 +24,8 @@ type prober struct {
 	// passed says that no packet has been lost since the path last passed.
 	passed, faulty bool
 	doubt          int
+	// lostInARow counts the probes since the last that passed, up to narrowAfter.
+	lostInARow int
 	// out says that the probe with this sequence number has no verdict yet. Otherwise the next may leave at nextAt.
 	out      bool
 	sequence uint64
@@ -47,17 +51,20 @@ func (p *prober) noteQueue(now time.Time, queued time.Duration) {
 	}
 }
 
-// suspect ends the rest of a path that has passed, because one message keeps losing packets.
-func (p *prober) suspect(now time.Time) {
+// suspect ends the rest of a path that has passed, because one message keeps losing packets. One that has lost them all shows that the path is narrow.
+func (p *prober) suspect(now time.Time, lostAll bool) {
 	if p.doubt == 0 && p.calm(now) {
 		p.passed, p.nextAt = false, now
+	}
+	if lostAll && p.calm(now) {
+		p.lostInARow = narrowAfter
 	}
 }
 
 // acknowledge takes the peer's word on all packets up to the highest that it has.
 func (p *prober) acknowledge(now time.Time, highest uint64, a acknowledgement) {
 	if a.keepsLosing() && p.calm(now) {
-		*p = prober{faulty: true, doubt: mostDoubt, nextAt: now.Add(faultyPause)}
+		*p = prober{faulty: true, doubt: mostDoubt, lostInARow: p.lostInARow, nextAt: now.Add(faultyPause)}
 	}
 	if !p.out || highest < p.sequence {
 		return
@@ -67,7 +74,7 @@ func (p *prober) acknowledge(now time.Time, highest uint64, a acknowledgement) {
 	case lost && a.queued >= congestedDelay: // TCP would fare no better in a full queue.
 		p.nextAt = now.Add(faultyPause)
 	case lost:
-		p.doubt = min(p.doubt+1, mostDoubt)
+		p.doubt, p.lostInARow = min(p.doubt+1, mostDoubt), min(p.lostInARow+1, narrowAfter)
 		p.faulty = p.faulty || p.doubt >= faultyDoubt
 		if p.doubt == mostDoubt {
 			p.nextAt = now.Add(faultyPause)
@@ -75,7 +82,7 @@ func (p *prober) acknowledge(now time.Time, highest uint64, a acknowledgement) {
 			p.nextAt = now // sub-blocks may be waiting for the verdict
 		}
 	case p.doubt > 1:
-		p.doubt--
+		p.doubt, p.lostInARow = p.doubt-1, 0
 	default:
 		*p = prober{passed: true, nextAt: now.Add(passedPause), queuedAt: p.queuedAt}
 	}

@@ -2,6 +2,7 @@ package datagram
 
 import (
 	"net/netip"
+	"slices"
 	"time"
 )
 
@@ -34,6 +35,8 @@ type session struct {
 	// owesAnswer says that the peer should not have to wait for our next heartbeat to get our feedback.
 	owesAnswer bool
 
+	// oldPeer is as given to ExpectOldPeer.
+	oldPeer    bool
 	onUnlinked func()
 }
 
@@ -44,14 +47,14 @@ func (s *session) nextPacket(now time.Time, clock timestamp, m *Message) Packet 
 	}
 	p := packet{
 		sequence: s.sequence, sent: clock, unlinked: s.unlinked, counts: s.arrivals.report(now),
-		offset: uint16(s.sequence - m.first), length: len(m.Data), large: m.large, index: m.take(),
+		offset: uint16(s.sequence - m.first), length: len(m.Data), gauge: m.gauge, index: m.take(),
 	}
 	p.ack, p.hasAck = s.acks.report(now, s.arrivals.gaps), !s.heard.IsZero()
 	if s.owesEcho {
 		p.echo, p.hasEcho = s.heardStamp.add(now.Sub(s.heard)), true
 	}
 	s.sequence, s.sent, s.owesEcho, s.owesAnswer = s.sequence+1, now, false, false
-	_, size := layout(p.length, p.large)
+	_, size := layout(p.length, p.gauge)
 	return Packet{Message: m, Size: overhead + size, packet: p}
 }
 
@@ -78,10 +81,14 @@ func (s *session) arrived(now time.Time, clock timestamp, p *packet) (newest boo
 	if last := s.sequence - 1; p.hasAck {
 		highest := last - uint64(uint16(last)-p.ack.highest)
 		s.prober.noteQueue(now, p.ack.queued)
-		if s.flow.acknowledge(now, highest, p.ack) {
-			s.prober.suspect(now)
-		}
+		lostAgain := s.flow.acknowledge(now, highest, p.ack)
 		s.prober.acknowledge(now, highest, p.ack)
+		if lostAgain {
+			s.prober.suspect(now, slices.ContainsFunc(s.flow.queue, (*Message).looksTooLarge))
+		}
+		if s.isNarrow() {
+			s.flow.narrow()
+		}
 		if s.sizer.acknowledge(now, highest, p.ack); s.flow.lostLarge && s.sizer.passed {
 			s.sizer.lost(now)
 		}

@@ -13,22 +13,15 @@ const (
 	// targetLoss is the share of messages that parity may fail to save.
 	targetLoss = 1.0 / 5000
 	// maxShards is the number of data shards in the largest message.
-	maxShards = (MaxMessage + maxShard - 1) / maxShard
+	maxShards = MaxMessage/(smallPacket-overhead) + 1
 	// assemblySlots is how many of a session's latest messages may be incomplete at once.
 	assemblySlots = 64
 )
 
 // layout returns how a message is cut: into as few equal shards as fit in packets, the last padded with zeros.
-func layout(length int, large bool) (shards, size int) {
-	shards = max(1, (length+shardLimit(large)-1)/shardLimit(large))
+func layout(length int, g gauge) (shards, size int) {
+	shards = max(1, (length+g.shardLimit()-1)/g.shardLimit())
 	return shards, (length + shards - 1) / shards
-}
-
-func shardLimit(large bool) int {
-	if large {
-		return largeShard
-	}
-	return maxShard
 }
 
 func maxParity(shards int) int { return 2 + shards/4 }
@@ -68,8 +61,8 @@ var codes = func() (codes [maxShards + 1]func() reedsolomon.Encoder) {
 }()
 
 // split returns a message's data shards, followed by so many parity shards.
-func split(message []byte, large bool, parity int) [][]byte {
-	count, size := layout(len(message), large)
+func split(message []byte, g gauge, parity int) [][]byte {
+	count, size := layout(len(message), g)
 	shards := slices.Collect(slices.Chunk(message, size))
 	if last := shards[count-1]; len(last) < size {
 		shards[count-1] = make([]byte, size)
@@ -95,7 +88,7 @@ type assembler struct {
 type assembly struct {
 	id      uint64
 	length  int
-	large   bool
+	gauge   gauge
 	missing int // shards still needed. A finished assembly stays, so that late parity is ignored.
 	message []byte
 	shards  [][]byte // a data shard is its place in message, with length 0 until it arrives
@@ -106,7 +99,7 @@ func (a *assembler) add(p *packet) []byte {
 	if p.length == 0 {
 		return nil
 	}
-	slot := a.find(p.sequence-uint64(p.offset), p.length, p.large)
+	slot := a.find(p.sequence-uint64(p.offset), p.length, p.gauge)
 	if slot == nil || slot.missing == 0 || len(slot.shards[p.index]) > 0 {
 		return nil
 	}
@@ -117,9 +110,9 @@ func (a *assembler) add(p *packet) []byte {
 	return slot.finish()
 }
 
-func (a *assembler) find(id uint64, length int, large bool) *assembly {
+func (a *assembler) find(id uint64, length int, g gauge) *assembly {
 	for i := range a.slots {
-		if slot := &a.slots[i]; slot.id == id && slot.length == length && slot.large == large {
+		if slot := &a.slots[i]; slot.id == id && slot.length == length && slot.gauge == g {
 			return slot
 		}
 	}
@@ -131,9 +124,9 @@ func (a *assembler) find(id uint64, length int, large bool) *assembly {
 		a.oldest = max(a.oldest, slot.id+1)
 	}
 	a.next = (a.next + 1) % len(a.slots)
-	count, size := layout(length, large)
+	count, size := layout(length, g)
 	clear(slot.shards)
-	*slot = assembly{id: id, length: length, large: large, missing: count, message: make([]byte, count*size), shards: slot.shards[:0]}
+	*slot = assembly{id: id, length: length, gauge: g, missing: count, message: make([]byte, count*size), shards: slot.shards[:0]}
 	for i := range count {
 		slot.shards = append(slot.shards, slot.message[i*size:i*size:(i+1)*size])
 	}
@@ -143,7 +136,7 @@ func (a *assembler) find(id uint64, length int, large bool) *assembly {
 
 func (a *assembly) finish() []byte {
 	message := a.message[:a.length:a.length]
-	count, size := layout(a.length, a.large)
+	count, size := layout(a.length, a.gauge)
 	if slices.ContainsFunc(a.shards[:count], func(shard []byte) bool { return len(shard) == 0 }) {
 		if err := codes[count]().ReconstructData(a.shards); err != nil {
 			panic(fmt.Sprintf("datagram: decoding %d bytes: %v", a.length, err))

@@ -11,7 +11,7 @@ func TestAPacketThatManyMessagesOvertookRepeatsNoMessage(t *testing.T) {
 	message := []byte("a forwarded payment")
 	for first := range 2 {
 		var a assembler
-		shards := split(message, false, 1)
+		shards := split(message, ordinary, 1)
 		packets := []*packet{{length: len(message), shard: shards[0]}, {sequence: 1, offset: 1, index: 1, length: len(message), shard: shards[1]}}
 		if first == 1 {
 			slices.Reverse(packets)

@@ -22,6 +22,13 @@ import (
 // version changes whenever validators of two builds could misread each other.
 const version = 12
 
+// A revision adds to a version what its earlier builds can do without. It is the serial number of a validator's certificate, which those ignore.
+const (
+	// smallPackets is the first that reads datagrams which are cut for a low MTU.
+	smallPackets = 2
+	revision     = smallPackets
+)
+
 // dialRoundTrips counts those of TCP, TLS and the hello.
 const dialRoundTrips = 3
 
@@ -38,6 +45,8 @@ type connection struct {
 	secret [datagram.SecretSize]byte
 	// smallSegments says that we dialled it with those.
 	smallSegments bool
+	// revision is the peer's.
+	revision int64
 }
 
 // An identity proves to other validators who this one is, and checks who they are. There is one for each epoch.
@@ -56,7 +65,7 @@ func newIdentity(config Config) (*identity, error) {
 	// What TLS and X.509 sign is longer than 32 bytes, so it can never pass for a chain digest.
 	seed := config.Key.Seed()
 	key := ed25519.NewKeyFromSeed(seed[:])
-	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
+	template := &x509.Certificate{SerialNumber: big.NewInt(revision)}
 	certificate, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
 	if err != nil {
 		return nil, fmt.Errorf("making a TLS certificate: %w", err)
@@ -183,7 +192,7 @@ func (id *identity) greet(ctx context.Context, conn *tls.Conn, c purpose) (resul
 		return result, err
 	}
 	copy(result.secret[:], secret)
-	result.purpose, result.socket = theirs.purpose, conn.NetConn()
+	result.purpose, result.socket, result.revision = theirs.purpose, conn.NetConn(), state.PeerCertificates[0].SerialNumber.Int64()
 	result.stream, err = id.net.Wrap(interruptible{conn}, transport.ValidatorName(int(result.peer)))
 	return result, err
 }

@@ -140,6 +140,7 @@ func (r *remote) serveLive(ctx context.Context, conn connection, current *link.L
 	if r.index > r.config.Self { // we dialled, so this is where it listens
 		address = addressOf(conn.socket.RemoteAddr())
 	}
+	r.path.ExpectOldPeer(conn.revision < smallPackets)
 	if err := r.path.Open(&conn.secret, address, current.Close); err != nil {
 		r.config.Log.Error("cannot use datagrams", "peer", r.index, "error", err)
 	}
