@@ -5,7 +5,7 @@ import type { RpcError } from "./errors.js";
 /** The first pause after a refusal without a hint, or after every node has failed. */
 export const LEAST_PAUSE_MS = 25;
 /** Pauses after refusals double up to this. A node's own hint is obeyed up to LONGEST_HINT_MS. */
-const LONGEST_PAUSE_MS = 2000;
+export const LONGEST_PAUSE_MS = 2000;
 const LONGEST_HINT_MS = 10_000;
 
 export function hintOf(refusal: RpcError): number {

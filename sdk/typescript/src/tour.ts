@@ -6,7 +6,7 @@ import { ClosedError, KestrelError, ProofError, RpcError, SignerError, StaleErro
 import { waitOutRate } from "./follow-up.js";
 import { type Committee, LATEST_PROTOCOL, MAX_EPOCH } from "./network.js";
 import { type Link, type Nodes, epochNeededFor, isLeftBehind } from "./nodes.js";
-import { LEAST_PAUSE_MS, doubled, hintOf, spread } from "./pause.js";
+import { LEAST_PAUSE_MS, LONGEST_PAUSE_MS, doubled, hintOf, spread } from "./pause.js";
 import { Poll } from "./poll.js";
 import { climb } from "./merkle.js";
 import { abortable, sleep } from "./wait.js";
@@ -17,6 +17,8 @@ export const BRIEFLY_MS = 1500;
 const PRIVATE_METHODS = ["kestrel_balance", "kestrel_records", "kestrel_act", "kestrel_subscribe"];
 /** A pause after "later" takes at most the purchase's remaining life divided by this, unless the hint is longer. */
 const LIFE_SHARE = 3;
+/** A refused purchase pauses for at least the time that it has been failing, divided by this. */
+const OUTAGE_SHARE = 2;
 /** A purchase takes turns with the others once it has failed so often, and then looks for one after each pause. */
 const FREE_TRIES = 3;
 const TURN_PAUSE_MS = 200;
@@ -41,6 +43,9 @@ export class Tour {
   #refusals = 0;
   #backedUp = 0;
   #shutOut = 0;
+  /** The time of the first of the failures, and when the purchase can no longer be sent. */
+  #failingSince = 0;
+  #expires = 0;
   /** It has asked a second node at once, because one lane's "overloaded" is not enough to make a shopper wait. */
   #doubted = false;
 
@@ -172,10 +177,27 @@ export class Tour {
     if (this.nodes.stop && !this.afterEnd) await this.nodes.throwIfStopped();
     this.failures++;
     const refusal = failure instanceof RpcError ? failure : undefined;
-    const [{ advisor, count }, now] = [this.nodes, performance.now()];
+    const now = performance.now();
+    if (this.failures === 1) this.#failingSince = now;
+    this.#expires = now + lifeMs;
     if (refusal?.reason === "pruned" || refusal?.reason === "no_method") this.absence.unable(this.node);
     if (this.#isHopeless(refusal, now)) throw failure;
-    if (refusal?.retry === "later") return this.#pause(this.#comeBackLater(refusal, now, lifeMs));
+    const pause = this.#moveOn(refusal, now, lifeMs);
+    await this.#pause(pause > 0 && refusal?.refused ? Math.max(pause, this.#outagePause(now)) : pause);
+  }
+
+  /**
+   * The least pause of a purchase that no node takes. All the wallets that have waited out a halt would otherwise
+   * return within half a second, however long it was, and at ten or twenty times the usual rate.
+   */
+  #outagePause(now: number): number {
+    return Math.min((now - this.#failingSince) / OUTAGE_SHARE, (this.#expires - now) / LIFE_SHARE, LONGEST_PAUSE_MS);
+  }
+
+  /** Chooses the next node, and returns the pause without its random part. */
+  #moveOn(refusal: RpcError | undefined, now: number, lifeMs: number): number {
+    if (refusal?.retry === "later") return this.#comeBackLater(refusal, now, lifeMs);
+    const { advisor, count } = this.nodes;
     let pause = 0;
     if (refusal?.reason === "cut_off") {
       pause = this.#findOpenLane(now);
@@ -188,7 +210,7 @@ export class Tour {
       pause = Math.max(pause, (LEAST_PAUSE_MS << Math.min(this.laps, 4)) - this.waitedMs);
       this.waitedMs = 0;
     }
-    await this.#pause(pause);
+    return pause;
   }
 
   /**
@@ -267,7 +289,7 @@ export class Tour {
     if (room === "busy") return this.#pause(LEAST_PAUSE_MS);
     if (room === "shut") {
       this.node = this.nodes.advisor.nextOpen(this.node, performance.now());
-      return this.#pause(TURN_PAUSE_MS);
+      return this.#pause(Math.max(TURN_PAUSE_MS, this.#outagePause(performance.now())));
     }
     const [{ advisor, count }, now, times] = [this.nodes, performance.now(), ++this.#backedUp];
     if (advisor.isQuiet(now)) return this.#pause(LEAST_PAUSE_MS << Math.min(times, 4));
