@@ -1,6 +1,10 @@
 package admission
 
-import "time"
+import (
+	"time"
+
+	"kestrel/chain"
+)
 
 // A mode says what becomes of a payment that finds no room.
 //
@@ -85,6 +89,8 @@ type contact struct {
 	doubtUntil, reopeningUntil time.Duration
 	// inTouchAt is the last observation at which it was inTouch.
 	inTouchAt time.Duration
+	// haltedAt is the last at which it had been closed for a slot or more, or 0.
+	haltedAt time.Duration
 }
 
 func (c *contact) touch(now time.Duration) touch {
@@ -105,6 +111,11 @@ func (c *contact) doubts(now time.Duration) bool { return now < c.doubtUntil }
 // isReopening reports whether the wallets that waited for the lane may still be on their way back.
 func (c *contact) isReopening(now time.Duration) bool { return now < c.reopeningUntil }
 
+// predatesHalt reports whether a purchase of this age was begun before the end of the latest halt.
+func (c *contact) predatesHalt(now, age time.Duration) bool {
+	return c.haltedAt != 0 && age > 0 && now-age < c.haltedAt+chain.SlotDuration
+}
+
 // noteGap takes the time since the last observation.
 func (c *contact) noteGap(now, gap time.Duration) {
 	if c.isInTouch() && gap > leastStall && gap < longestStall {
@@ -115,6 +126,9 @@ func (c *contact) noteGap(now, gap time.Duration) {
 func (c *contact) observe(now time.Duration, open, unacknowledged bool) {
 	if !open {
 		c.reopeningUntil = now + memory
+	}
+	if !open && now-c.inTouchAt > chain.SlotDuration {
+		c.haltedAt = now
 	}
 	if c.open && !open {
 		c.doubtUntil = max(c.doubtUntil, now+newsTime)

@@ -43,7 +43,10 @@ type Peer struct {
 	samples []sample
 	// A transit is a heartbeat's arrival by our clock, less its sending by the peer's. The offset between
 	// the clocks is unknown but steady, so a transit above the least shows how long the heartbeat has queued.
-	roundTrips, transits recentMinimum
+	roundTrips, transits         recentMinimum
+	levelRoundTrip, levelTransit plateau
+	// reroutedAt is when either of those last replaced its minimum.
+	reroutedAt time.Duration
 }
 
 // A sample is one measurement of a peer. offset leads from its steady clock to ours.
@@ -54,6 +57,7 @@ func (p *Peer) measure(h Heartbeat, echo Echo, roundTrip, arrived time.Duration)
 	if !p.Live || h.Boot != p.last.Boot {
 		p.samples = nil // its steady clock has begun again, or may have stood still
 	}
+	p.noteRoute(arrived, arrived-h.SentAt, roundTrip)
 	p.roundTrips.add(arrived, distanceMemory, roundTrip)
 	p.transits.add(arrived, queueMemory, arrived-h.SentAt)
 	p.queue = arrived - h.SentAt - p.transits.value()
