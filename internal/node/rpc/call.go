@@ -133,6 +133,7 @@ func (c *call) begin(unreadable *api.Error) {
 		return
 	}
 	method, known := c.server.method(c.Method)
+	defer c.server.chargeProcessor(c.awaitProcessor())
 	if method.ethereum {
 		c.beginEthereum(method, inFlight)
 		return

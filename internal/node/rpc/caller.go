@@ -35,6 +35,7 @@ type caller struct {
 	// refusal is set if the connection is over a limit, and is only open to be told so.
 	refusal  *api.Error
 	inFlight atomic.Int64
+	flood    floodGate
 	// A lane checks signatures in batches, and one bad signature more than doubles the cost of its batch.
 	// So during a probation the caller's payments are checked singly, on its own goroutine, before the lane sees them.
 	probation *limit.Probation

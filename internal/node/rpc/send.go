@@ -30,7 +30,10 @@ func (c *call) offer(payment *chain.Payment, p *api.SendParams) *api.Error {
 		return refusal
 	}
 	q := question{id: payment.ID, level: p.Wait, proof: p.Proof, timeoutMS: p.TimeoutMS, ignoreParents: true}
-	if c.chargeFor(&q); payment.Act != nil {
+	if refusal := c.chargeForSend(&q); refusal != nil {
+		return refusal
+	}
+	if payment.Act != nil {
 		c.charge(actCost)
 	} else if more := payment.Signatures() / signaturesPerSend; more > 0 {
 		c.charge(more)
@@ -78,6 +81,31 @@ func (c *call) offer(payment *chain.Payment, p *api.SendParams) *api.Error {
 	return s.start()
 }
 
+// chargeForSend is chargeFor, but a send that has expired pays as the question that it is, and only while its connection has time for one.
+// A gateway that has fallen behind could otherwise get rid of those more slowly than new ones expire, and never catch up.
+func (c *call) chargeForSend(q *question) *api.Error {
+	expiry := q.id.Expiry()
+	if expiry == chain.Never || expiry.LastSlot() > c.server.Replica.Tip(chain.Final).Slot {
+		c.chargeFor(q)
+		return nil
+	}
+	if c.overdue {
+		return errOverdue()
+	}
+	source, cost := c.caller.source, historyCost
+	if q.proof {
+		cost += proofCost
+	}
+	if _, afforded := source.questions.Take(c.cost(cost)); !afforded {
+		return refuse(source.rateLimited(source.questions.Delay()))
+	}
+	return nil
+}
+
+func errOverdue() *api.Error {
+	return api.Refusef(api.CodeOverloaded, "this connection's sends come faster than the node can take them").After(standingQueue)
+}
+
 // shed spares an overloaded node the look-up. A payment of a slow scheme goes on, since its refusal counts against its source.
 func (c *call) shed(payment *chain.Payment) *api.Error {
 	if payment.Scheme().Slow {
@@ -90,7 +118,7 @@ func (c *call) shed(payment *chain.Payment) *api.Error {
 		}
 	}
 	if c.overdue {
-		return api.Refusef(api.CodeOverloaded, "this connection's sends come faster than the node can take them").After(standingQueue)
+		return errOverdue()
 	}
 	return nil
 }

@@ -45,6 +45,8 @@ type server struct {
 	tills       *requests.Watcher
 	sends       transit.Sends
 	backlogs    socket.Budget
+	// floods is for the questions that exceed their connections' allowances.
+	floods *limit.TimeShare
 	// detached has a token for each call that has a goroutine of its own.
 	detached limit.Semaphore
 	running  tasks
@@ -100,6 +102,7 @@ func newServer(ctx context.Context, c Config) *server {
 	s.largeRequests, s.spareRequests, s.blocks = make(limit.Semaphore, mostLargeRequests), make(limit.Semaphore, spareLargeRequests), limit.PerProcessors(2)
 	s.paths, s.bodies = make(limit.Semaphore, mostPaths), make(limit.Semaphore, mostBodies)
 	s.sends.Now, s.sends.Final = s.slot, func() chain.Slot { return s.Replica.Tip(chain.Final).Slot }
+	s.floods = newFloodShare(c.Role)
 	s.backlogs.Limit = int64(c.Limits.TotalBacklogBytes)
 	s.connections, s.room, s.ethereum = newConnections(c.Limits, &s.backlogs, c.Access.List != nil), newWaitingRoom(s), newEthereum(s)
 	s.guard = newGuard(c.Access, c.Limits, &s.backlogs)
