@@ -41,7 +41,7 @@ func TestThePartsOfTheCoreImportOnlyWhatMayInfluenceThem(t *testing.T) {
 }
 
 // detectorFiles hold the failure detector. The rest of package health measures and judges the load.
-var detectorFiles = []string{"detector.go", "peer.go", "silence.go", "stalls.go", "credit.go"}
+var detectorFiles = []string{"detector.go", "peer.go", "route.go", "silence.go", "stalls.go", "credit.go"}
 
 func TestLoadDoesNotReachFailureDetection(t *testing.T) {
 	var detector []source

@@ -99,6 +99,8 @@ type Detector struct {
 	// unsteady says that heartbeats from most peers are queueing, or that half of them have lost one in the last second.
 	// A short silence then says nothing about its peer.
 	unsteady bool
+	// reroutedUntil is a little after most routes were found to be longer.
+	reroutedUntil time.Duration
 	// pulseLateness is the worst that a healthy peer's pulses have lately had.
 	pulseLateness time.Duration
 	stalls        ownStalls
@@ -198,6 +200,7 @@ func (d *Detector) ReviewDue(now time.Duration) bool {
 
 // Review decides who is live, and sums up what they say.
 func (d *Detector) Review(now time.Duration) {
+	d.reviewRoutes(now)
 	var columns [4][chain.MaxValidators]time.Duration
 	roundTrips, reaches, queues := append(columns[0][:0], 0), columns[1][:0], append(columns[2][:0], 0)
 	sendQueues, lossy := append(columns[3][:0], 0), 0

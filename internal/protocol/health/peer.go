@@ -43,9 +43,9 @@ type Peer struct {
 	samples []sample
 	// A transit is a heartbeat's arrival by our clock, less its sending by the peer's. The offset between
 	// the clocks is unknown but steady, so a transit above the least shows how long the heartbeat has queued.
-	roundTrips, transits         recentMinimum
-	levelRoundTrip, levelTransit plateau
-	// reroutedAt is when either of those last replaced its minimum.
+	roundTrips, transits        recentMinimum
+	levelHalfTrip, levelTransit plateau
+	// reroutedAt is when the way from the peer was last found to be longer.
 	reroutedAt time.Duration
 }
 
@@ -57,7 +57,8 @@ func (p *Peer) measure(h Heartbeat, echo Echo, roundTrip, arrived time.Duration)
 	if !p.Live || h.Boot != p.last.Boot {
 		p.samples = nil // its steady clock has begun again, or may have stood still
 	}
-	p.noteRoute(arrived, arrived-h.SentAt, roundTrip)
+	p.levelTransit.add(arrived, arrived-h.SentAt)
+	p.levelHalfTrip.add(arrived, roundTrip/2)
 	p.roundTrips.add(arrived, distanceMemory, roundTrip)
 	p.transits.add(arrived, queueMemory, arrived-h.SentAt)
 	p.queue = arrived - h.SentAt - p.transits.value()

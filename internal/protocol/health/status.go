@@ -53,9 +53,6 @@ func (m *Monitor) Hear(from chain.Validator, s *Status, ack *Ack, progress Progr
 	if p.Progress = progress; silence > SilenceLimit && silence < arrived {
 		p.absentAt, p.awaitsEcho, m.echoesOwed = arrived, true, true
 	}
-	if m.Peers[from].reroutedAt == arrived {
-		m.flows.arrivals[from] = arrival{}
-	}
 	m.Peers[from].StandsAside = s.Load.Backoff > 0
 	if ack.Lateness > BusyLink/2 {
 		p.queuedUntil = arrived + busyMemory
