@@ -21,6 +21,8 @@ type follower struct {
 	uplinks map[tree.Link]*session
 	// It decodes one partial block at a time, and is busy until busyUntil.
 	wakeAt, busyUntil time.Duration
+	// decoded is the latest that it has begun to decode. A second copy costs nothing.
+	decoded *partial
 	// verdictsChecked counts the accepted sub-blocks whose verdicts it has been held to.
 	verdictsChecked int
 }
@@ -108,10 +110,13 @@ func (f *follower) dial(link tree.Link, to *server) {
 		if to.loss > 0 {
 			size += size / 4 // parity
 		}
-		return size, func() { f.decode(s, int(p.Count), p, nil) }
+		return size, func() {
+			f.report(s, func() { f.node.Arrived(f.w.now, link, tipOf(p)) })
+			f.decode(s, p, nil)
+		}
 	}
 	s.sendLock = func(p *partial) (int, func()) {
-		return smallBytes + voteBytes*f.w.majority(), func() { f.decode(s, 0, nil, p) }
+		return smallBytes + voteBytes*f.w.majority(), func() { f.decode(s, nil, p) }
 	}
 	s.conn = f.run.wires.dial(f.host, to.host, relaySilence, s.accept, func(bool) {
 		s.end()
@@ -120,17 +125,19 @@ func (f *follower) dial(link tree.Link, to *server) {
 }
 
 // decode takes a partial block or a lock, after those that came before it.
-func (f *follower) decode(s *session, payments int, shown, lock *partial) {
+func (f *follower) decode(s *session, shown, lock *partial) {
 	if shown != nil && f.head.extends(shown) {
 		return
 	}
-	f.busyUntil = max(f.busyUntil, f.w.now) + decodeCost*time.Duration(payments)
+	if f.busyUntil = max(f.busyUntil, f.w.now); shown != nil && (f.decoded == nil || !f.decoded.extends(shown)) {
+		f.busyUntil, f.decoded = f.busyUntil+decodeCost*time.Duration(shown.Count), shown
+	}
 	f.after(f.busyUntil-f.w.now, func() {
 		f.report(s, func() {
 			head, locked := f.choose(shown, lock)
 			if f.node.Follows(s.link) && (head != f.head || locked != f.locked) {
 				f.advance(head, locked)
-				f.node.Advanced(f.w.now, s.link, progressOf(head, locked))
+				f.node.Advanced(f.w.now, progressOf(head, locked))
 			}
 		})
 	})

@@ -237,11 +237,15 @@ func (s *session) tell(echo time.Duration) {
 	status := tree.Status{Clock: w.now, Echo: echo, Age: tree.MaxAge, Head: tipOf(server.head), Room: server.seats.Room(w.now), Path: []tree.ID{server.treeID()}}
 	if f := server.follower; f != nil {
 		status.Age, status.Path, status.Lane, status.Cost = f.view.Age(w.now), f.view.Path, f.view.Lane, f.view.Cost
+		status.Slow = f.view.Slow
 		if echo != 0 {
 			status.Vacancy = f.view.Vacancy
 		}
 	} else if status.Lane = server.validator.index; server.current() {
 		status.Age = 0
+	}
+	if v := server.validator; v != nil && v.process != nil {
+		status.Slow = v.process.view.Slow
 	}
 	if echo == 0 {
 		s.toldAt = w.now

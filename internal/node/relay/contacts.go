@@ -73,6 +73,9 @@ func (c *contacts) list() (linked, failed []string) {
 func (f *Follower) Explain() []any {
 	linked, failed := f.contacts.list()
 	facts := []any{"upstream", cmp.Or(f.server.outlook.Load().Upstream, "none"), "linked_to", cmp.Or(strings.Join(linked, " "), "nobody")}
+	if f.server.outlook.Load().Slow {
+		facts = append(facts, "cause", "this node itself is slow")
+	}
 	if len(failed) > 0 {
 		facts = append(facts, "failed_seeds", strings.Join(failed, "; "))
 	}
@@ -82,6 +85,9 @@ func (f *Follower) Explain() []any {
 var (
 	upstreamMetric    = prometheus.NewDesc("kestrel_relay_upstream", "1, with the URL of the node that this one follows. It is absent while there is none.", []string{"url"}, nil)
 	linksMetric       = prometheus.NewDesc("kestrel_relay_links", "Nodes that this one is linked to and could follow, its upstream included.", nil, nil)
+	parentsMetric     = prometheus.NewDesc("kestrel_relay_parents", "Nodes that stream to this one. With two, neither can delay it.", nil, nil)
+	ownDelayMetric    = prometheus.NewDesc("kestrel_relay_own_delay_seconds", "The recent mean time from a partial block's arrival until this node shows it, counting each as at most 0.2.", nil, nil)
+	slowMetric        = prometheus.NewDesc("kestrel_relay_slow", "1 while this node's own host or backlog delays it.", nil, nil)
 	failedSeedsMetric = prometheus.NewDesc("kestrel_relay_failed_seeds", "Seeds whose last link or dial failed.", nil, nil)
 )
 
@@ -91,6 +97,9 @@ type contactMetrics struct{ *Follower }
 func (contactMetrics) Describe(out chan<- *prometheus.Desc) {
 	out <- upstreamMetric
 	out <- linksMetric
+	out <- parentsMetric
+	out <- ownDelayMetric
+	out <- slowMetric
 	out <- failedSeedsMetric
 }
 
@@ -98,7 +107,11 @@ func (m contactMetrics) Collect(out chan<- prometheus.Metric) {
 	linked, failed := m.contacts.list()
 	out <- prometheus.MustNewConstMetric(linksMetric, prometheus.GaugeValue, float64(len(linked)))
 	out <- prometheus.MustNewConstMetric(failedSeedsMetric, prometheus.GaugeValue, float64(len(failed)))
-	if url := m.server.outlook.Load().Upstream; url != "" {
+	view, number := m.server.outlook.Load(), map[bool]float64{true: 1}
+	out <- prometheus.MustNewConstMetric(parentsMetric, prometheus.GaugeValue, number[view.Upstream != ""]+number[view.Second != ""])
+	out <- prometheus.MustNewConstMetric(ownDelayMetric, prometheus.GaugeValue, view.Work.Seconds())
+	out <- prometheus.MustNewConstMetric(slowMetric, prometheus.GaugeValue, number[view.Slow])
+	if url := view.Upstream; url != "" {
 		// Gossip chose the URL, and a label must be UTF-8.
 		out <- prometheus.MustNewConstMetric(upstreamMetric, prometheus.GaugeValue, 1, strings.ToValidUTF8(url, "?"))
 	}

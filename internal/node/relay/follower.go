@@ -33,8 +33,10 @@ import (
 )
 
 const (
-	// eventQueue is short, so that a backlog waits in the sockets as bytes and not here as decoded receipts.
-	eventQueue  = 16
+	// streamQueue is short, so that a backlog waits in the inboxes as bytes and not here as decoded receipts.
+	streamQueue = 2
+	// newsQueue holds what all neighbours say during a long execution.
+	newsQueue   = 256
 	expirySweep = 250 * time.Millisecond
 	// A step of the Follower's goroutine that lasts, as on a disk that hangs, leaves the links unread. After refuseAfter no payment
 	// is passed up, since its answer would wait too. After leaveAfter the links are closed, so that others can have their places.
@@ -73,13 +75,15 @@ type Follower struct {
 	dialler dialler
 	// outOfOrder is stripe.OutOfOrder, except in tests.
 	outOfOrder func(net.Conn) uint32
-	events     chan event
-	calls      chan func()
-	group      sync.WaitGroup
-	learning   *semaphore.Weighted // is held by the link that is reading proofs of epochs
-	moves      prometheus.Counter
-	lies       prometheus.Counter
-	stripings  prometheus.Counter
+	// stream has partial blocks, certificates, chunks and the ends of links, each link's in order. All other events are news, which goes first.
+	stream, news chan event
+	decodings    decodings
+	calls        chan func()
+	group        sync.WaitGroup
+	learning     *semaphore.Weighted // is held by the link that is reading proofs of epochs
+	moves        prometheus.Counter
+	lies         prometheus.Counter
+	stripings    prometheus.Counter
 	// falseOutcomes are the proposers' lies, and not the neighbours'.
 	falseOutcomes prometheus.Counter
 
@@ -89,6 +93,7 @@ type Follower struct {
 	busy     monitor.StepTimer
 	contacts *contacts
 	jumbo    jumboPolicy
+	stalls   stallWatch
 	// unstripedUntil is the time.Duration before which no link opens subflows.
 	unstripedUntil atomic.Int64
 
@@ -103,6 +108,7 @@ type Follower struct {
 	committed time.Duration
 	complaint string
 	refusals  rate.Sometimes // keeps a node that is sent what it cannot take from filling its log
+	slowness  rate.Sometimes
 }
 
 // NewFollower returns a Follower that has yet to Run.
@@ -115,12 +121,14 @@ func NewFollower(config FollowerConfig) *Follower {
 		},
 		contacts:   newContacts(config.Seeds),
 		outOfOrder: stripe.OutOfOrder,
-		events:     make(chan event, eventQueue),
+		stream:     make(chan event, streamQueue),
+		news:       make(chan event, newsQueue),
 		calls:      make(chan func()),
 		learning:   semaphore.NewWeighted(1),
 		chooser:    branch.NewChooser(config.Replica),
 		uplinks:    map[tree.Link]*uplink{},
 		refusals:   rate.Sometimes{Interval: 10 * time.Second},
+		slowness:   rate.Sometimes{Interval: time.Minute},
 		moves:      prometheus.NewCounter(prometheus.CounterOpts{Name: "kestrel_relay_moves_total", Help: "Upstreams taken."}),
 		lies:       prometheus.NewCounter(prometheus.CounterOpts{Name: "kestrel_relay_lies_total", Help: "Neighbours dropped for false data."}),
 		stripings:  prometheus.NewCounter(prometheus.CounterOpts{Name: "kestrel_relay_stripings_total", Help: "Upstream links that lost so many packets that subflows were opened."}),
@@ -155,7 +163,7 @@ func (f *Follower) Health() rpc.Health {
 	reason := outlook.Stale(now)
 	return rpc.Health{
 		CaughtUp: f.caughtUp.Load(), Stale: reason != "", Reason: reason, CurrentFor: outlook.CurrentFor(now),
-		Lane: outlook.Lane, Upstream: outlook.Upstream,
+		Lane: outlook.Lane, Upstream: outlook.Upstream, Slow: outlook.Slow,
 	}
 }
 
@@ -201,13 +209,16 @@ func (f *Follower) Run(ctx context.Context) error {
 	defer f.group.Wait()
 	defer cancel()
 	defer f.config.Store.Commit()
+	f.group.Go(func() { f.stalls.run(ctx) })
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for f.config.Store.Err() == nil {
 		first := func() {}
 		select {
-		case event := <-f.events:
+		case event := <-f.news:
 			first = func() { f.handle(event) }
+		case event := <-f.stream:
+			first = func() { f.catchUpOnNews(); f.handle(event) }
 		case first = <-f.calls:
 		case <-timer.C:
 		case <-ctx.Done():
@@ -215,6 +226,7 @@ func (f *Follower) Run(ctx context.Context) error {
 		}
 		f.busy.Begin()
 		first()
+		f.catchUpOnNews()
 		timer.Reset(f.step(ctx))
 		f.maintain(ctx)
 		f.busy.End()
@@ -228,6 +240,7 @@ func (f *Follower) Step() time.Duration { return f.busy.Elapsed() }
 // step lets the tree decide, and publishes the result.
 func (f *Follower) step(ctx context.Context) (again time.Duration) {
 	now := f.server.now()
+	f.node.Stalling(f.stalls.stalling.Load())
 	actions, again := f.node.Step(now)
 	for _, action := range actions {
 		f.perform(ctx, now, action)
@@ -288,6 +301,11 @@ func (f *Follower) follow(to *uplink, urgent bool) {
 
 func (f *Follower) publish(now time.Duration) {
 	next := &outlook{View: f.node.View(), head: f.config.Replica.Head().Header, neighbours: f.node.Referrals(now)}
+	if last := f.server.outlook.Load(); next.Slow && last != nil && !last.Slow {
+		f.slowness.Do(func() {
+			f.config.Log.Warn("this node is slow, so it sends its clients and followers elsewhere", "host_stalls", f.stalls.stalling.Load(), "own_delay", next.Work)
+		})
+	}
 	f.server.publish(next)
 	if f.snapshots.took != 0 && next.KeepsUp(now) {
 		f.snapshots.took = 0
@@ -301,20 +319,18 @@ func (f *Follower) publish(now time.Duration) {
 func (f *Follower) current(now time.Duration) bool { return f.server.outlook.Load().Stale(now) == "" }
 
 func (f *Follower) progress() tree.Progress {
-	head, locked := &f.config.Replica.Head().Header, &f.config.Replica.Locked().Header
-	made, final := head.Due(), &f.config.Replica.Final().Header
-	return tree.Progress{
-		Head: tipOf(head), Locked: locked.Seq, Made: time.Duration(made.UnixNano()),
-		Unlocked: made.Sub(locked.Due()), Unfinal: made.Sub((final.Slot + 1).Start()),
-	}
+	r := f.config.Replica
+	return tree.ProgressOf(&r.Head().Header, &r.Locked().Header, &r.Final().Header)
 }
+
+func (f *Follower) idle() bool { return len(f.stream)+len(f.news) == 0 }
 
 // maintain does the replica's deferred work while no event waits, and always a
 // little of it, so that a long backfill cannot pile it up.
 func (f *Follower) maintain(ctx context.Context) {
 	f.config.Replica.LockBase()
-	for more := true; more; more = f.config.Replica.Work() && len(f.events) == 0 {
-		if len(f.events) == 0 {
+	for more := true; more; more = f.config.Replica.Work() && f.idle() {
+		if f.idle() {
 			runtime.Gosched() // on one thread, followers and clients must hear first
 		}
 	}

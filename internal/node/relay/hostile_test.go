@@ -67,7 +67,7 @@ func newHostile(followed bool) *hostile {
 	return h
 }
 
-func TestOnlyWhatIsWantedSignedAndOfModestSizeIsDecodedAndQueued(t *testing.T) {
+func TestOnlyWhatIsWantedSignedAndOfModestSizeIsQueued(t *testing.T) {
 	genuine := func(h *hostile) []byte {
 		return encodeFrame(&h.source.Propose(h.network.Purchase(0, 1, 1)).Frame, h.network)
 	}
@@ -96,7 +96,7 @@ func TestOnlyWhatIsWantedSignedAndOfModestSizeIsDecodedAndQueued(t *testing.T) {
 	} {
 		h := newHostile(test.followed)
 		err := h.take(t.Context(), test.message(h))
-		if queued := len(h.follower.events) > 0; queued != test.queued || (err != nil) != test.refused {
+		if queued := len(h.inbox.parcels) > 0; queued != test.queued || (err != nil) != test.refused {
 			t.Errorf("%s: queued %v, with the error %v", name, queued, err)
 		}
 	}
@@ -113,8 +113,8 @@ func TestAFloodOfValidMessagesSlowsOnlyItsOwnLinkAndNeverAStop(t *testing.T) {
 			if taken > 5000 {
 				t.Fatalf("%d statuses were let through within ten seconds", taken)
 			}
-			if err = h.take(ctx, slices.Clone(message)); len(h.follower.events) > 0 {
-				<-h.follower.events
+			if err = h.take(ctx, slices.Clone(message)); len(h.follower.news) > 0 {
+				<-h.follower.news
 			}
 		}
 		if !errors.Is(err, context.Canceled) {

@@ -13,6 +13,13 @@ import (
 	"kestrel/internal/state/replica"
 )
 
+// catchUpOnNews handles all the news that waits. Until then, neighbours that have long spoken would seem silent.
+func (f *Follower) catchUpOnNews() {
+	for range len(f.news) {
+		f.handle(<-f.news)
+	}
+}
+
 // handle takes one event from a link, and drops the link if the event is false.
 func (f *Follower) handle(e event) {
 	from := e.from
@@ -31,22 +38,22 @@ func (f *Follower) handle(e event) {
 			f.closed(from, message.err)
 		}
 	case arrived:
-		f.node.Arrived(f.server.now(), from.id, tree.Tip(message))
+		f.node.Arrived(e.at, from.id, tree.Tip(message))
 	case referrals:
 		f.node.Referred(f.server.now(), message)
 	case grant:
 		f.node.Answered(f.server.now(), from.id, bool(message))
 		from.followed.Store(f.node.Follows(from.id))
 	case *status:
-		err = f.hear(from, message)
+		err = f.hear(e.at, from, message)
 	default:
 		if answer, ok := message.(*ancestorAnswer); ok {
 			from.questions.answer(answer)
 		}
-		// What a former upstream still had on its way is of no use.
+		// What a former parent still had on its way is of no use.
 		if f.node.Follows(from.id) && !f.server.halted() {
 			err = f.apply(from, message)
-			f.node.Advanced(f.server.now(), from.id, f.progress())
+			f.node.Advanced(f.server.now(), f.progress())
 		}
 	}
 	switch {
@@ -68,22 +75,23 @@ func (f *Follower) handle(e event) {
 }
 
 // hear checks a head's signature only if it matters, which is when we lack it.
-func (f *Follower) hear(from *uplink, s *status) error {
+func (f *Follower) hear(at time.Duration, from *uplink, s *status) error {
 	if f.progress().Lacks(s.Head) && s.header != f.verified {
 		if err := f.config.Replica.Network().VerifyHeader(&s.header); err != nil {
 			return err
 		}
 		f.verified = s.header
 	}
-	f.node.Heard(f.server.now(), from.id, s.Status)
+	from.lane = s.Lane
+	f.node.Heard(at, from.id, s.Status)
 	return nil
 }
 
 func (f *Follower) apply(from *uplink, message any) error {
 	switch message := message.(type) {
 	case frame:
-		if f.config.Trace != nil {
-			f.config.Trace(monitor.Received, f.node.View().Lane, message.Header.Seq, time.Since(message.arrived))
+		if f.config.Trace != nil && f.progress().Lacks(tipOf(&message.Header)) {
+			f.config.Trace(monitor.Received, from.lane, message.Header.Seq, time.Since(message.arrived))
 		}
 		return f.takeFrame(message)
 	case *chain.Certificate:
@@ -109,13 +117,18 @@ func (f *Follower) takeFrame(message frame) error {
 	if err == nil {
 		f.server.unexecuted.Store(nil) // the feed has it now, and knows if it is revoked
 	}
+	if errors.Is(err, branch.ErrDetached) && message.Header.Term < f.config.Replica.Head().Header.Term {
+		return nil // The other parent was first with the branch that replaces this one.
+	}
 	return err
 }
 
 func (f *Follower) closed(from *uplink, err error) {
 	text := fmt.Sprintf("%.500v", err) // It may quote the neighbour, who could otherwise fill the log.
-	if f.node.Follows(from.id) {
+	if from.id == f.node.Upstream() {
 		f.config.Log.Info("lost the upstream", "url", from.url, "error", text)
+	} else if f.node.Follows(from.id) {
+		f.config.Log.Info("lost the second parent", "url", from.url, "error", text)
 	}
 	if _, ok := errors.AsType[mismatch](err); ok && text != f.complaint {
 		f.complaint = text

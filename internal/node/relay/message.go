@@ -2,7 +2,6 @@ package relay
 
 import (
 	"encoding/binary"
-	"fmt"
 	"math"
 	"time"
 
@@ -84,6 +83,12 @@ type status struct {
 	sameHead bool
 }
 
+// slowBit, in the byte of a status's room, is only for followers that implement slowSince.
+const (
+	slowBit                  = 0x80
+	slowSince chain.Protocol = 5
+)
+
 // A grant answers a follow.
 type grant bool
 
@@ -91,7 +96,7 @@ type grant bool
 type frame struct {
 	replica.Decoded
 	encoded []byte
-	// arrived is when its decoding began.
+	// arrived is when all of it had come.
 	arrived time.Time
 }
 
@@ -178,7 +183,11 @@ func (s *status) encode() []byte {
 		b = s.header.Append(b)
 	}
 	b = appendTime(appendTime(appendTime(appendTime(b, s.Clock), s.Echo), s.Age), s.Cost)
-	b = append(binary.AppendUvarint(b, s.Oldest), byte(s.Lane), byte(s.Room), byte(len(s.Path)))
+	room := byte(s.Room)
+	if s.Slow {
+		room |= slowBit
+	}
+	b = append(binary.AppendUvarint(b, s.Oldest), byte(s.Lane), room, byte(len(s.Path)))
 	for _, id := range s.Path {
 		b = binary.BigEndian.AppendUint64(b, uint64(id))
 	}
@@ -192,7 +201,9 @@ func readStatus(d *chain.Decoder) *status {
 	}
 	s.Head = tipOf(&s.header)
 	s.Clock, s.Echo, s.Age, s.Cost = readTime(d), readTime(d), readTime(d), min(readTime(d), tree.MaxAge)
-	s.Oldest, s.Lane, s.Room = d.Uvarint(), chain.Validator(d.Uint8()), tree.Room(d.Uint8())
+	s.Oldest, s.Lane = d.Uvarint(), chain.Validator(d.Uint8())
+	room := d.Uint8()
+	s.Room, s.Slow = tree.Room(room&^slowBit), room&slowBit != 0
 	s.Path = make([]tree.ID, d.Uint8())
 	for i := range s.Path {
 		s.Path[i] = tree.ID(d.Uint64())
@@ -300,12 +311,7 @@ func decodeDownward(data []byte, r frameDecoder) (message any, err error) {
 	case kindGrant:
 		message = grant(d.Bool())
 	case kindFrame:
-		arrived := time.Now()
-		decoded, err := r.DecodeFrame(d.Rest())
-		if err != nil {
-			return nil, fmt.Errorf("a partial block: %w", err)
-		}
-		message = frame{Decoded: decoded, encoded: data, arrived: arrived}
+		return decodeFrame(data, r)
 	case kindCertificate:
 		certificate := new(chain.Certificate)
 		certificate.Read(d)
@@ -346,8 +352,4 @@ func readTime(d *chain.Decoder) time.Duration {
 	microseconds := d.Uvarint()
 	d.Require(microseconds < maxMicroseconds, "a time out of range")
 	return time.Duration(microseconds) * time.Microsecond
-}
-
-type frameDecoder interface {
-	DecodeFrame(data []byte) (replica.Decoded, error)
 }

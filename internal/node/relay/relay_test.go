@@ -21,6 +21,7 @@ import (
 	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/lab/rpctest"
+	"kestrel/internal/node/monitor"
 	"kestrel/internal/node/rpc"
 	"kestrel/internal/protocol/tree"
 	"kestrel/internal/state/replica"
@@ -46,6 +47,8 @@ type rig struct {
 	suspended atomic.Int64
 	// log, if set, is that of the read nodes.
 	log *slog.Logger
+	// trace, if set, is called on their own goroutines before each execution.
+	trace monitor.Tracer
 }
 
 func newRig(t *testing.T, options replica.Options) *rig {
@@ -67,10 +70,10 @@ func (r *rig) serve(server *httptest.Server, handler http.Handler) (url string, 
 
 type validator struct {
 	*Server
-	url       string
-	kill      func()
-	stale     atomic.Bool
-	submitted chan func(api.Acceptance, *api.Error)
+	url         string
+	kill        func()
+	stale, slow atomic.Bool
+	submitted   chan func(api.Acceptance, *api.Error)
 	// lane, if set, takes the payments in place of submitted.
 	lane atomic.Pointer[rpctest.Interceptor]
 }
@@ -79,7 +82,9 @@ func (r *rig) validator() *validator {
 	v := &validator{submitted: make(chan func(api.Acceptance, *api.Error), 1)}
 	v.Server = NewServer(ServerConfig{
 		Genesis: r.network.Genesis, Replica: r.source.Reader, Log: quiet,
-		Health: func() rpc.Health { return rpc.Health{CaughtUp: true, Stale: v.stale.Load(), Lane: 2} },
+		Health: func() rpc.Health {
+			return rpc.Health{CaughtUp: true, Stale: v.stale.Load(), Slow: v.slow.Load(), Lane: 2}
+		},
 		Submit: func(payment *chain.Payment, reply func(api.Acceptance, *api.Error)) {
 			if lane := v.lane.Load(); lane != nil {
 				(*lane)(payment, reply)
@@ -107,7 +112,7 @@ func (r *rig) readerOn(node *chaintest.Node, seeds ...string) *reader {
 	server := r.server()
 	follower := NewFollower(FollowerConfig{
 		Genesis: r.network.Genesis, Store: node.Store, Replica: node.Writer, Seeds: seeds,
-		Advertise: "http://" + server.Listener.Addr().String(), Trusted: r.trusted, Net: r.net, Log: cmp.Or(r.log, quiet),
+		Advertise: "http://" + server.Listener.Addr().String(), Trusted: r.trusted, Net: r.net, Log: cmp.Or(r.log, quiet), Trace: r.trace,
 	})
 	follower.server.suspended = func() time.Duration { return time.Duration(r.suspended.Load()) }
 	if r.outOfOrder != nil {
@@ -365,7 +370,7 @@ func TestAProposersFalseOutcomeIsShownByNobodyAndCostsNoRelayItsFollowers(t *tes
 			lie.Header.Receipts = chain.ReceiptsRoot(lie.Receipts)
 			lie.Header.Sign(r.network.Network.ID, r.network.ValidatorKeys[lie.Header.Proposer()])
 			if from := middle.upstream.Load(); from != nil {
-				middle.events <- event{from: from, message: frame{Decoded: replica.Decoded{Frame: &lie.Frame}, encoded: encodeFrame(&lie.Frame, r.network)}}
+				middle.stream <- event{from: from, message: frame{Decoded: replica.Decoded{Frame: &lie.Frame}, encoded: encodeFrame(&lie.Frame, r.network)}}
 			}
 			time.Sleep(chain.PartialInterval)
 			return count(leaf.falseOutcomes) > 0

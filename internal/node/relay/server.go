@@ -130,7 +130,8 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	session := newSession(s, request.Header.Get(headerLink), s.advertised(request))
 	session.charge = func(p *chain.Payment) *api.Error { return rpc.ChargeSend(request.Context(), p) }
 	known, _ := strconv.ParseUint(request.Header.Get(headerEpoch), 10, 32) // Without it, the follower gets every proof.
-	session.knownEpoch = chain.Epoch(known)
+	implemented, _ := strconv.ParseUint(request.Header.Get(headerProtocol), 10, 8)
+	session.knownEpoch, session.protocol = chain.Epoch(known), chain.Protocol(implemented)
 	if allowed := s.allows(request.RemoteAddr); !allowed || !s.enter(session) {
 		why := "this node has no room for another link"
 		if !allowed {
@@ -230,7 +231,7 @@ func (s *Server) status() *status {
 	result := &status{Status: tree.Status{Clock: s.now(), Age: tree.MaxAge, Room: s.room()}}
 	if outlook := s.outlook.Load(); outlook != nil {
 		result.header, result.Age = outlook.head, outlook.Age(result.Clock)
-		result.Path, result.Lane, result.Cost = outlook.Path, outlook.Lane, outlook.Cost
+		result.Path, result.Lane, result.Cost, result.Slow = outlook.Path, outlook.Lane, outlook.Cost, outlook.Slow
 		result.Oldest = s.config.Replica.Tips().Oldest
 		if s.halted() {
 			result.Age = tree.MaxAge
@@ -238,7 +239,7 @@ func (s *Server) status() *status {
 		return result
 	}
 	health := s.config.Health()
-	if health.CaughtUp && !health.Stale && !s.halted() {
+	if result.Slow = health.Slow; health.CaughtUp && !health.Stale && !s.halted() {
 		result.Age = 0
 	}
 	tips := s.config.Replica.Tips()

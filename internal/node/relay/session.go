@@ -32,6 +32,8 @@ type session struct {
 	link       *stripe.Sender
 	name       string
 	advertised string
+	// protocol is the latest that the follower implements.
+	protocol chain.Protocol
 	// The server's mutex guards these two.
 	seated   bool
 	subflows int
@@ -177,6 +179,7 @@ func (s *session) sendStatus(echo time.Duration) chain.Hash {
 	defer s.headerMutex.Unlock()
 	status := s.server.status()
 	status.Echo, status.sameHead = echo, status.header == s.lastHeader
+	status.Slow = status.Slow && s.protocol >= slowSince
 	if outlook := s.server.outlook.Load(); outlook != nil && echo != 0 {
 		status.Vacancy = outlook.Vacancy
 	}

@@ -18,7 +18,6 @@ import (
 	"kestrel/internal/node/transit"
 	"kestrel/internal/protocol/fork"
 	"kestrel/internal/protocol/tree"
-	"kestrel/internal/state/replica"
 	"kestrel/internal/transport/link"
 	"kestrel/internal/transport/stripe"
 	"kestrel/internal/wait"
@@ -26,8 +25,6 @@ import (
 
 const (
 	retryHint = 100 * time.Millisecond
-	// With fewer payments than largePartial, a partial block is executed too soon to be worth waking the Follower for its arrival.
-	largePartial = 1000
 
 	// What is not the stream, nor the answer to a payment, is read at no more than chatterRate units a second, after a burst.
 	// A message is one unit, and another for each chatterUnit bytes. An honest neighbour needs about a tenth of that.
@@ -50,6 +47,9 @@ type uplink struct {
 	// askedToFollow says that we ever have.
 	askedToFollow atomic.Bool
 	chatter       *rate.Limiter
+	inbox         inbox
+	// lane is that of the last status. It belongs to the Follower's goroutine.
+	lane chain.Validator
 
 	lastID  atomic.Uint64
 	pending *transit.Table[uint64]
@@ -59,7 +59,7 @@ type uplink struct {
 
 func newUplink(id tree.Link, url string, cancel context.CancelFunc) *uplink {
 	return &uplink{
-		id: id, url: url, cancel: cancel, chatter: rate.NewLimiter(chatterRate, chatterBurst),
+		id: id, url: url, cancel: cancel, chatter: rate.NewLimiter(chatterRate, chatterBurst), inbox: newInbox(),
 		pending: transit.NewTable[uint64](maxSubmits, transit.SubmitTimeout), questions: newForwarded(),
 	}
 }
@@ -68,12 +68,14 @@ func newUplink(id tree.Link, url string, cancel context.CancelFunc) *uplink {
 type event struct {
 	from    *uplink
 	message any
+	// at is when it was queued.
+	at time.Duration
 }
 
 type (
 	connected struct{}
 	closed    struct{ err error }
-	// arrived comes before a large partial block, whose header has been verified.
+	// arrived tells that a partial block has come, before its turn.
 	arrived tree.Tip
 	// rejected wraps the error about a message that was refused before it reached the Follower's goroutine.
 	rejected struct{ error }
@@ -91,6 +93,7 @@ type downstream struct {
 
 	// The rest belongs to take.
 	lastHeader chain.Header
+	lastFrame  uint64
 	losses     lossWatch
 	gains      gainWatch
 	striped    bool
@@ -98,7 +101,7 @@ type downstream struct {
 	reminder   fork.Reminder
 }
 
-// run dials, and then decodes messages until the link ends.
+// run dials, and then reads messages until the link ends.
 func (u *uplink) run(ctx context.Context, f *Follower) {
 	d := &downstream{uplink: u, follower: f, name: rand.Text(), seals: make(sealIntake, 4)}
 	var connecting atomic.Bool // from TCP's handshake until the first answer
@@ -123,6 +126,7 @@ func (u *uplink) run(ctx context.Context, f *Follower) {
 	linked, unlink := context.WithCancel(ctx)
 	f.group.Go(func() { d.sweep(linked) })
 	f.group.Go(func() { d.seals.run(linked, f.config.Replica.Chain, f.askUpstream) })
+	f.group.Go(func() { d.unpack(ctx) })
 	d.post(ctx, connected{})
 	var witness jumboWitness
 	d.receiver = stripe.NewReceiver(u.link, maxDownward, func(data []byte) error {
@@ -135,7 +139,7 @@ func (u *uplink) run(ctx context.Context, f *Follower) {
 	}
 	u.pending.Abandon()
 	u.questions.abandon()
-	d.post(ctx, closed{err})
+	d.inbox.put(ctx, closed{err}, 0)
 	d.subflows.Wait()
 }
 
@@ -148,19 +152,27 @@ func (d *downstream) sweep(ctx context.Context) {
 	}
 }
 
-func (d *downstream) post(ctx context.Context, message any) {
+// post tells the Follower of something that need not wait behind the stream.
+func (d *downstream) post(ctx context.Context, message any) { d.queue(ctx, d.follower.news, message) }
+
+func (d *downstream) queue(ctx context.Context, in chan<- event, message any) {
 	select {
-	case d.follower.events <- event{from: d.uplink, message: message}:
+	case in <- event{from: d.uplink, message: message, at: d.follower.server.now()}:
 	case <-ctx.Done():
 	}
 }
 
-// take checks all that it can on the link's own goroutine. So a neighbour's flood slows only
+// take checks all that it can on the link's own goroutines. So a neighbour's flood slows only
 // its own link, and nothing waits in the Follower's queue that could be larger than a true partial block.
 func (d *downstream) take(ctx context.Context, data []byte) (err error) {
 	switch data[0] {
-	case kindFrame, kindCertificate, kindChunk:
-		return d.takeStream(ctx, data)
+	case kindFrame:
+		return d.takeFrame(ctx, data)
+	case kindCertificate, kindChunk:
+		if !d.followed.Load() {
+			return nil // An honest node may have sent it before it heard from us.
+		}
+		return d.takeMessage(ctx, data)
 	case kindEpochs:
 		err = d.takeEpochs(ctx, data)
 	default:
@@ -181,27 +193,28 @@ func (d *downstream) pay(ctx context.Context, size int) (err error) {
 	return err
 }
 
-// takeStream decodes a partial block only if it is wanted, and its signed header says how large it is.
-func (d *downstream) takeStream(ctx context.Context, data []byte) error {
-	wanted, r := d.followed.Load(), d.follower.config.Replica.Reader
-	if data[0] == kindFrame {
-		header := chain.NewDecoder(data[1:])
-		if d.lastHeader.Read(header); header.Failed() {
-			return rejected{header.Finish()}
-		}
-		if wanted = wanted && d.lastHeader.Seq > r.Tips().Locked.Seq; wanted {
-			if err := r.Network().VerifyHeader(&d.lastHeader); err != nil {
-				return rejected{err}
-			}
-			if d.lastHeader.Count >= largePartial {
-				d.post(ctx, arrived(tipOf(&d.lastHeader)))
-			}
+// takeFrame keeps a partial block only if it is wanted, and its header is signed. That says how large it is when decoded.
+func (d *downstream) takeFrame(ctx context.Context, data []byte) error {
+	header, r, decoder := &d.lastHeader, d.follower.config.Replica.Reader, chain.NewDecoder(data[1:])
+	if header.Read(decoder); decoder.Failed() {
+		return rejected{decoder.Finish()}
+	}
+	wanted := header.Seq > r.Tips().Locked.Seq
+	if !d.followed.Load() || !wanted && header.Seq <= d.lastFrame {
+		return nil
+	}
+	if wanted {
+		if err := r.Network().VerifyHeader(header); err != nil {
+			return rejected{err}
 		}
 	}
-	if !wanted {
-		return nil // An honest node may have sent it before it heard from us.
+	d.lastFrame = header.Seq
+	d.post(ctx, arrived(tipOf(header)))
+	if wanted {
+		d.inbox.put(ctx, &undecoded{header: *header, encoded: data, arrived: time.Now()}, len(data))
 	}
-	return d.takeMessage(ctx, data)
+	d.watchForLoss(ctx, d.gains.catchingUp(header.Seq))
+	return d.watchForGain()
 }
 
 // takeEpochs waits for its turn among the links, because false proofs can decode into thirty times their size.
@@ -226,7 +239,7 @@ func (d *downstream) takeMessage(ctx context.Context, data []byte) error {
 	case *sealNews:
 		return reject(d.seals.take(r.Chain, message))
 	case *epochs:
-		return reject(takeEpochs(r.Chain, message))
+		return reject(r.Epochs.LearnBegun(message.proofs, message.beginning))
 	case *api.EndParams:
 		return reject(takeEnd(r.Chain, message))
 	case *fork.Message:
@@ -238,13 +251,13 @@ func (d *downstream) takeMessage(ctx context.Context, data []byte) error {
 			d.checkHalt(ctx)
 		}
 		return reject(err)
-	case frame:
-		if err := d.watchForGain(); err != nil {
-			return err
-		}
-		d.watchForLoss(ctx, d.gains.catchingUp(d.lastHeader.Seq))
+	case *chain.Certificate:
+		d.inbox.put(ctx, message, len(data))
+		return nil
 	case *chunk:
 		d.watchForLoss(ctx, true)
+		d.inbox.put(ctx, message, len(data))
+		return nil
 	case *status:
 		if message.sameHead {
 			message.header, message.Head = d.lastHeader, tipOf(&d.lastHeader)
@@ -277,11 +290,11 @@ func (d *downstream) watchForGain() error {
 	return nil
 }
 
-// watchForLoss opens subflows once the link proves lossy. It carries on with however many
+// watchForLoss opens subflows once the upstream's link proves lossy. It carries on with however many
 // it gets: a proxy may allow few connections, or spread them over several nodes.
 func (d *downstream) watchForLoss(ctx context.Context, catchingUp bool) {
 	now := d.follower.server.now()
-	if d.striped || int64(now) < d.follower.unstripedUntil.Load() {
+	if d.striped || d.follower.upstream.Load() != d.uplink || int64(now) < d.follower.unstripedUntil.Load() {
 		return
 	}
 	outOfOrder := d.follower.outOfOrder(d.socket)
@@ -347,13 +360,4 @@ func errCrowded() *api.Error {
 
 func errNoUpstream() *api.Error {
 	return api.Refusef(api.CodeCutOff, "this read node has no upstream")
-}
-
-// takeEpochs refuses a restart that has not begun. The chain may have gone on without it, and a node never forgets an epoch.
-func takeEpochs(r *replica.Chain, told *epochs) error {
-	known := r.Network()
-	if next, err := known.Follow(told.proofs...); err == nil && next.Epoch > known.Epoch && !next.HasBegun(told.beginning) {
-		return errors.New("nothing shows that the restart has begun")
-	}
-	return r.Epochs.Learn(told.proofs...)
 }

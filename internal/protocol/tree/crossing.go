@@ -49,7 +49,7 @@ func (n *Node) watchCrossing(now time.Duration) {
 
 // farSender returns a neighbour in another region that streams to us and has more, or nil.
 func (n *Node) farSender() *neighbour {
-	for _, from := range []*neighbour{n.race.second, n.upstream} {
+	for _, from := range n.parents() {
 		if from != nil && from.toll() > 0 && from.ahead() {
 			return from
 		}
@@ -78,7 +78,7 @@ func (t *thinLink) note(now time.Duration, deficit uint64, underWay bool) {
 	switch {
 	case now < t.periodEnd:
 	case t.before > 1 && t.least >= t.before:
-		*t = thinLink{doubtUntil: now + raceLength}
+		*t = thinLink{doubtUntil: now + unfitFor}
 	default:
 		t.least, t.before, t.periodEnd = deficit, t.least, now+crossingPatience
 	}

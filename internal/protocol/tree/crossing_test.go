@@ -48,7 +48,7 @@ func (l *laggard) run(steps, every int) {
 		l.now += 100 * ms
 		if step%every == 0 && l.Upstream() != 0 {
 			l.head++
-			l.Advanced(l.now, l.Upstream(), tree.Progress{Head: tree.Tip{Term: 1, Seq: l.head}, Locked: l.head})
+			l.Advanced(l.now, tree.Progress{Head: tree.Tip{Term: 1, Seq: l.head}, Locked: l.head})
 		}
 		far := tree.Tip{Term: 1, Seq: 300 + uint64(l.now/(100*ms))}
 		l.Heard(l.now, l.links["far"], tree.Status{Clock: l.now, Echo: l.now - 60*ms, Head: far, Path: []tree.ID{2}})
@@ -116,7 +116,7 @@ func TestAStreamOverAThinLinkIsKeptWhileItGains(t *testing.T) {
 		for now := time.Second; now < 9*time.Second; now += 20 * ms {
 			if now > 2500*ms && now%every == 0 { // The first partial block is the slowest.
 				head++
-				node.Advanced(now, node.Upstream(), tree.Progress{Head: tree.Tip{Term: 1, Seq: head}, Locked: head})
+				node.Advanced(now, tree.Progress{Head: tree.Tip{Term: 1, Seq: head}, Locked: head})
 			}
 			for _, link := range links {
 				tip := tree.Tip{Term: 1, Seq: uint64(now / (100 * ms))}

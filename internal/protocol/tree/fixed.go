@@ -76,7 +76,7 @@ func (f *Fixed) settle(now time.Duration, from *neighbour) {
 func (f *Fixed) View() View {
 	view := f.node.View()
 	if up := f.witness; up != nil {
-		view.Upstream, view.Lane, view.distance = up.candidate.url, up.status.Lane, up.remoteness()
+		view.Upstream, view.Lane, view.distance = up.candidate.url, up.status.Lane, up.remoteness
 		f.node.formerLane = view.Lane
 	}
 	return view

@@ -40,10 +40,19 @@ type neighbour struct {
 	vouched time.Duration
 	// queued is how much longer its latest status took than the round trip explains.
 	queued time.Duration
-	echoes [16]echo // the latest first
-	echoed int
+	// crossings are the same for the latest statuses with a new head. A parent's come behind the partial block.
+	crossings [3]time.Duration
+	echoes    [16]echo // the latest first
+	echoed    int
+	// best is the tightest of the recent echoes, which a busy moment at either end cannot spoil.
+	best echo
+	// remoteness is the round trip by which places in the tree are compared.
+	remoteness time.Duration
 	// work is how long a partial block took us when it was last heard.
 	work time.Duration
+	// delivered is the last partial block that it sent as a parent. Since waitingSince, some of those have always been waiting for us.
+	delivered    Tip
+	waitingSince time.Duration
 	// claims are the heads that it announced and we lack, the oldest first.
 	claims []claim
 	// late averages how long after the first news of each partial block this neighbour had it for us.
@@ -70,31 +79,38 @@ func (n *neighbour) hear(now time.Duration, status Status) bool {
 	if !n.measured() {
 		return false
 	}
+	n.weighEchoes()
 	// However long the status lay in a queue or a socket, this dates it no later than it was sent.
-	sent := min(status.Clock+n.best().offset, now)
+	sent := min(status.Clock+n.best.offset, now)
+	if n.queued = now - sent - n.best.roundTrip; status.Head != n.status.Head {
+		copy(n.crossings[1:], n.crossings[:])
+		n.crossings[0] = n.queued
+	}
 	n.status, n.heard, n.vouched = status, now, sent-status.Age
-	n.queued = now - sent - n.best().roundTrip
 	return true
 }
 
-// best returns the tightest of the recent echoes, which a busy moment at either end cannot spoil.
-func (n *neighbour) best() echo {
-	best := n.echoes[0]
-	for _, e := range n.echoes[:min(n.echoed, recentEchoes)] {
-		best = echo{roundTrip: min(best.roundTrip, e.roundTrip), offset: max(best.offset, e.offset)}
+// weighEchoes looks further back for remoteness than for best: under load many echoes wait behind a partial block, so the recent ones
+// would now and then all make a near neighbour look far. A rise that the work on a partial block at both ends cannot explain is believed at once.
+func (n *neighbour) weighEchoes() {
+	n.best, n.remoteness = n.echoes[0], n.echoes[0].roundTrip
+	for i, e := range n.echoes[:n.echoed] {
+		if n.remoteness = min(n.remoteness, e.roundTrip); i < recentEchoes {
+			n.best = echo{roundTrip: min(n.best.roundTrip, e.roundTrip), offset: max(n.best.offset, e.offset)}
+		}
 	}
-	return best
+	n.remoteness = max(n.remoteness, n.best.roundTrip-2*n.work)
 }
 
-// remoteness is the round trip by which places in the tree are compared. It looks further back than best: under load
-// many echoes wait behind a partial block, so the recent ones would now and then all make a near neighbour look far.
-// A rise that the work on a partial block at both ends cannot explain is believed at once.
-func (n *neighbour) remoteness() time.Duration {
-	least := n.echoes[0].roundTrip
-	for _, e := range n.echoes[:n.echoed] {
-		least = min(least, e.roundTrip)
+// crossing is how long the way from the neighbour is full at each beat. One stall or burst does not count.
+func (n *neighbour) crossing() time.Duration { return slices.Min(n.crossings[:]) }
+
+// slowness is added to the delay of a neighbour that says that it is slow.
+func (n *neighbour) slowness() time.Duration {
+	if n.status.Slow {
+		return slowPenalty
 	}
-	return max(least, n.best().roundTrip-2*n.work)
+	return 0
 }
 
 func (n *neighbour) remember(c claim) {
@@ -146,12 +162,12 @@ func (n *neighbour) leadsThrough(self ID) bool {
 // delay is that of the path through the neighbour. Its own part is only its
 // word; the lateness that we saw for ourselves keeps that honest.
 func (n *neighbour) delay() time.Duration {
-	return n.status.Cost + n.remoteness() + hopCost + max(n.late-lateNoise, 0)
+	return n.status.Cost + n.remoteness + hopCost + max(n.late-lateNoise, 0)
 }
 
 // toll is added to the delay of a neighbour in another region. So a region's nodes share one stream across the distance, at the price of a hop.
 func (n *neighbour) toll() time.Duration {
-	if n.remoteness() < regionGap {
+	if n.remoteness < regionGap {
 		return 0
 	}
 	return crossingPenalty
@@ -164,7 +180,7 @@ func (n *neighbour) fedFromAfar(now time.Duration) bool {
 
 // distance estimates the round trip to the validator at the root of the neighbour's path.
 func (n *neighbour) distance() time.Duration {
-	return max(n.status.Cost-time.Duration(len(n.status.Path)-1)*hopCost, 0) + n.remoteness()
+	return max(n.status.Cost-time.Duration(len(n.status.Path)-1)*hopCost, 0) + n.remoteness
 }
 
 // sightings remember when we first heard of each recent seq, from anyone.

@@ -49,10 +49,9 @@ type Action struct {
 
 // A Node is one read node's part in the tree. After any report, call Step.
 //
-// It follows one neighbour and listens to the Status of a few more, its standbys.
+// It follows two parents, the upstream and a second, and listens to the Status of a few more, its standbys.
 // It leaves an upstream that is still connected only for one that has proved
-// to be ahead, nearer, or current while the upstream is not, so while the whole chain stalls nobody moves. When the
-// upstream is merely late, the node follows a second neighbour too, and keeps the faster.
+// to be ahead, nearer, or current while the upstream is not, so while the whole chain stalls nobody moves.
 type Node struct {
 	id       ID
 	random   *rand.Rand
@@ -61,27 +60,28 @@ type Node struct {
 
 	neighbours []*neighbour
 	lastLink   Link
-	// upstream streams to us. While a Follow is unanswered, asked is who will replace it, or race it.
-	upstream, asked *neighbour
-	race            race
-	thin            thinLink
-	slow            slowSigns
-	path            []ID
+	// upstream streams to us, and so does second, if there are two. While a Follow is unanswered, asked is who will replace one of them.
+	upstream, second, asked *neighbour
+	// fitAt is when the second was last worth having. Until seatUntil it is kept though it is crowded. Before secondAt, none is taken unforced.
+	fitAt, seatUntil, secondAt time.Duration
+	thin                       thinLink
+	slow                       slowSigns
+	path                       []ID
 	// formerLane is that of the last upstream. Between two upstreams it is still the best that we know.
 	formerLane chain.Validator
 
-	vouched       time.Duration // when a current validator last had nothing that we lack
-	probation     time.Duration // until when that word is too unsteady to count
-	advanced      time.Duration // when our head last moved
-	due           time.Duration // when it should have
-	locked        time.Duration // until when our lock was recent
-	pace          pace
-	sightings     sightings
-	arrival       arrival
-	watch         watch
-	search        search
-	turns         turns
-	forced, dials debt
+	vouched   time.Duration // when a current validator last had nothing that we lack
+	probation time.Duration // until when that word is too unsteady to count
+	advanced  time.Duration // when our head last moved
+	due       time.Duration // when it should have
+	locked    time.Duration // until when our lock was recent
+	pace      pace
+	sightings sightings
+	own       ownDelay
+	watch     watch
+	search    search
+	turns     turns
+	dials     debt
 
 	stepped, calmUntil time.Duration
 	actions            []Action
@@ -115,17 +115,17 @@ func (n *Node) Connected(link Link) {
 	}
 }
 
-// Heard reports a Status. If our chain lacks its Head, the driver has checked the signature.
+// Heard reports a Status, with the time at which it came, which may be a while ago. If our chain lacks its Head, the driver has checked the signature.
 func (n *Node) Heard(now time.Duration, link Link, status Status) {
 	from := n.neighbour(link)
 	if from == nil {
 		return
 	}
 	last := from.status.Head
-	if !from.hear(now, status) {
+	if from.work = n.own.work; !from.hear(now, status) {
 		return
 	}
-	from.candidate.failures, from.work = 0, n.arrival.work
+	from.candidate.failures = 0
 	if from.toll() > 0 && from.queued > 2*lateNoise && from.queued < maxRoundTrip {
 		n.slow.note(now, link)
 	}
@@ -145,7 +145,7 @@ func (n *Node) Heard(now time.Duration, link Link, status Status) {
 		n.takePath()
 	}
 	if vacancy := status.Vacancy; vacancy.URL != "" {
-		n.tryVacancy(now, vacancy.URL, vacancy.Cost+from.remoteness()+from.toll())
+		n.tryVacancy(now, vacancy.URL, vacancy.Cost+from.remoteness+from.toll())
 	}
 }
 
@@ -160,24 +160,22 @@ func (n *Node) Answered(now time.Duration, link Link, granted bool) {
 		from.refused = now
 		return
 	}
-	n.endRace(now)
-	if n.watch.toRace && n.upstream != nil {
-		n.race = race{second: from, ends: now + raceLength}
+	from.delivered = n.progress.Head
+	if n.watch.forSecond && n.upstream != nil {
+		n.releaseSecond(now)
+		if n.second, n.fitAt, n.seatUntil = from, now, 0; from.status.Room == Filled {
+			from.status.Room = Crowded // as its next status will say
+		}
 	} else {
-		n.unfollow(now, n.upstream)
-		n.takeUpstream(now, from)
+		n.replaceUpstream(now, from)
+		n.search.renew(now)
 	}
-	n.search.renew(now)
+	if !from.ahead() {
+		n.vouch(now, from.vouched)
+	}
+	n.secondAt = max(n.secondAt, now+secondWait)
 	// The first partial block takes a few round trips, while TCP's window grows.
-	n.watch = watch{since: now + 2*n.watch.roundTrip}
-}
-
-func (n *Node) takeUpstream(now time.Duration, other *neighbour) {
-	n.upstream = other
-	n.takePath()
-	if !other.ahead() {
-		n.vouch(now, max(n.vouched, other.vouched))
-	}
+	n.watch = watch{since: now + 2*n.watch.roundTrip, level: now, served: now}
 }
 
 // unfollow does nothing with nil.
@@ -192,12 +190,9 @@ func (n *Node) unfollow(now time.Duration, other *neighbour) {
 	}
 }
 
-// Advanced reports that our own chain has changed, by what came on a link that it Follows.
-func (n *Node) Advanced(now time.Duration, link Link, progress Progress) {
+// Advanced reports that our own chain has changed.
+func (n *Node) Advanced(now time.Duration, progress Progress) {
 	moved := progress.Head != n.progress.Head
-	if second := n.race.second; moved && second != nil && second.link == link && !n.upstreamOutranks(now, second) {
-		n.swap(now)
-	}
 	if progress.Unlocked <= staleUnlocked || n.progress.Unlocked <= staleUnlocked {
 		n.locked = now
 	}
@@ -207,9 +202,7 @@ func (n *Node) Advanced(now time.Duration, link Link, progress Progress) {
 	}
 	if moved {
 		n.advanced, n.due = now, n.pace.date(now, progress.Made)
-		if arrived := n.arrival.finish(now, progress.Head); n.upstream != nil && n.deficit() <= catchingUp {
-			n.sightings.record(arrived, n.upstream, progress.Head.Seq)
-		}
+		n.own.finish(now, progress.Head.Seq)
 	}
 }
 
@@ -248,7 +241,7 @@ func (n *Node) Step(now time.Duration) (actions []Action, again time.Duration) {
 	n.stepped = now
 	n.book.needy = n.upstream == nil || n.turns.overdue(now)
 	if now >= n.calmUntil {
-		n.judgeRace(now)
+		n.rankParents(now)
 		n.chooseUpstream(now)
 		n.prune(now)
 		n.explore(now)
@@ -274,15 +267,19 @@ func (n *Node) Step(now time.Duration) (actions []Action, again time.Duration) {
 func (n *Node) View() View {
 	view := View{
 		Path: n.path, Lane: n.formerLane, vouched: n.vouched, probation: n.probation, behind: never,
-		due: n.due, unlocked: n.progress.Unlocked, unfinal: n.progress.Unfinal,
+		due: n.due, unlocked: n.progress.Unlocked, unfinal: n.progress.Unfinal, Slow: n.own.slow(), Work: n.own.work,
+	}
+	if n.second != nil {
+		view.Second = n.second.candidate.url
 	}
 	if up := n.upstream; up != nil {
 		view.Upstream, view.Lane, view.Cost = up.candidate.url, up.status.Lane, up.delay()
 		view.distance = up.distance()
 	}
 	for _, neighbour := range n.neighbours {
-		if neighbour.status.Room == Open && neighbour.sound(n.stepped) && (view.Vacancy.URL == "" || neighbour.delay() < view.Vacancy.Cost) {
-			view.Vacancy = Vacancy{URL: neighbour.candidate.url, Cost: neighbour.delay()}
+		cost := neighbour.delay() + neighbour.toll()
+		if neighbour.status.Room == Open && !neighbour.status.Slow && neighbour.sound(n.stepped) && (view.Vacancy.URL == "" || cost < view.Vacancy.Cost) {
+			view.Vacancy = Vacancy{URL: neighbour.candidate.url, Cost: cost}
 		}
 		if neighbour.ahead() && (view.behind == never || neighbour.claims[0].heard < view.behind) {
 			view.behind = neighbour.claims[0].heard
@@ -299,9 +296,9 @@ func (n *Node) Upstream() Link {
 	return n.upstream.link
 }
 
-// Follows reports whether the link's stream is wanted: it is the upstream's, or that of a neighbour that races it.
+// Follows reports whether the link's stream is wanted: it is the upstream's, or the second parent's.
 func (n *Node) Follows(link Link) bool {
-	return link == n.Upstream() || n.race.second != nil && link == n.race.second.link
+	return link == n.Upstream() || n.second != nil && link == n.second.link
 }
 
 // Referrals returns the sound neighbours' addresses, and a few others from the book. Without
@@ -316,9 +313,9 @@ func (n *Node) Referrals(now time.Duration) []string {
 	return urls[max(len(urls)-2*hearsay, 0):]
 }
 
-// settle counts the upstream's word only for heads that we hold.
+// settle counts a parent's word only for heads that we hold.
 func (n *Node) settle(now time.Duration, from *neighbour) {
-	if met, ok := from.settle(n.progress); ok && from == n.upstream {
+	if met, ok := from.settle(n.progress); ok && n.Follows(from.link) {
 		n.vouch(now, met.vouched)
 	}
 }
@@ -328,6 +325,9 @@ func (n *Node) settle(now time.Duration, from *neighbour) {
 // Once the word has run out, it counts again when it is clearly in time, or has been unbroken for a while. Otherwise a node
 // whose path is just too slow would be current for an instant after each partial block, and keep drawing its shops back.
 func (n *Node) vouch(now, at time.Duration) {
+	if at < n.vouched {
+		return
+	}
 	if now-at <= unsoundAfter {
 		n.probation = 0
 	} else if now-n.vouched > staleUnvouched {
@@ -372,11 +372,11 @@ func (n *Node) forget(gone *neighbour) {
 	if gone == n.asked {
 		n.asked = nil
 	}
-	if gone == n.upstream {
-		n.upstream, n.formerLane = n.race.second, gone.status.Lane
+	switch gone {
+	case n.second:
+		n.second = nil
+	case n.upstream:
+		n.upstream, n.second, n.formerLane = n.second, nil, gone.status.Lane
 		n.takePath()
-	}
-	if gone == n.race.second || n.upstream == n.race.second {
-		n.race = race{}
 	}
 }

@@ -13,7 +13,7 @@ func TestWhatWaitedInTheSocketDoesNotLookFresh(t *testing.T) {
 	node, now := tree.NewNode(1, []string{"seed"}, tree.Progress{}), time.Second
 	deliver := func(seq uint64, sent, echo time.Duration) {
 		tip := tree.Tip{Term: 1, Seq: seq}
-		node.Advanced(now, link, tree.Progress{Head: tip, Made: now}) // so that only the echoes can tell
+		node.Advanced(now, tree.Progress{Head: tip, Made: now}) // so that only the echoes can tell
 		node.Heard(now, link, tree.Status{Clock: sent + skew, Echo: echo, Head: tip, Path: []tree.ID{2}})
 		node.Step(now)
 	}
@@ -69,7 +69,7 @@ func TestNewPartialBlocksDoNotMakeAnOldLockCurrent(t *testing.T) {
 	for seq, unlocked := range []time.Duration{100 * ms, 10 * time.Second, 100 * ms} {
 		now += 10 * ms
 		tip := tree.Tip{Term: 1, Seq: uint64(seq + 1)}
-		node.Advanced(now, link, tree.Progress{Head: tip, Made: now, Unlocked: unlocked})
+		node.Advanced(now, tree.Progress{Head: tip, Made: now, Unlocked: unlocked})
 		node.Heard(now, link, tree.Status{Clock: now, Echo: now - 10*ms, Head: tip, Path: []tree.ID{2}})
 		if node.Step(now); seq == 0 {
 			node.Answered(now, link, true)
@@ -83,7 +83,7 @@ func TestNewPartialBlocksDoNotMakeAnOldLockCurrent(t *testing.T) {
 
 func TestAnUpstreamThatWithholdsCertificatesIsLeft(t *testing.T) {
 	for _, withholds := range []bool{false, true} {
-		node, upstreams := tree.NewNode(1, []string{"a", "b"}, tree.Progress{}), 0
+		node, upstreams := tree.NewNode(1, []string{"a", "b", "c"}, tree.Progress{}), 0
 		var links []tree.Link
 		for seq := uint64(1); seq <= 28; seq++ {
 			now, tip := time.Second+time.Duration(seq)*100*ms, tree.Tip{Term: 1, Seq: seq}
@@ -91,8 +91,9 @@ func TestAnUpstreamThatWithholdsCertificatesIsLeft(t *testing.T) {
 			if withholds {
 				progress.Unlocked = time.Duration(seq) * 100 * ms
 			}
-			node.Advanced(now, 0, progress)
+			node.Advanced(now, progress)
 			for _, link := range links {
+				node.Arrived(now, link, tip)
 				node.Heard(now, link, tree.Status{Clock: now, Echo: now - ms, Head: tip, Path: []tree.ID{tree.ID(link + 1)}})
 			}
 			actions, _ := node.Step(now)
@@ -102,8 +103,9 @@ func TestAnUpstreamThatWithholdsCertificatesIsLeft(t *testing.T) {
 					links = append(links, action.Link)
 					node.Connected(action.Link)
 				case tree.Follow:
-					upstreams++
-					node.Answered(now, action.Link, true)
+					if node.Answered(now, action.Link, true); node.Upstream() == action.Link {
+						upstreams++
+					}
 				}
 			}
 		}
@@ -166,7 +168,7 @@ func TestANodeIsStaleBeforeAVerdictIsOverdue(t *testing.T) {
 	node, now, tip := tree.NewNode(1, []string{"seed"}, tree.Progress{}), time.Second, tree.Tip{Term: 1, Seq: 1}
 	node.Step(now)
 	node.Connected(link)
-	node.Advanced(now, link, tree.Progress{Head: tip, Made: now, Unlocked: 300 * ms, Unfinal: 700 * ms})
+	node.Advanced(now, tree.Progress{Head: tip, Made: now, Unlocked: 300 * ms, Unfinal: 700 * ms})
 	node.Heard(now, link, tree.Status{Clock: now, Echo: now, Head: tip, Path: []tree.ID{2}})
 	node.Step(now)
 	node.Answered(now, link, true)
@@ -183,7 +185,7 @@ func TestANodeWhosePathIsJustTooSlowStaysStale(t *testing.T) {
 	currentWith := func(age time.Duration) bool {
 		now, seq = now+100*ms, seq+1
 		tip := tree.Tip{Term: 1, Seq: seq}
-		node.Advanced(now, link, tree.Progress{Head: tip, Made: now})
+		node.Advanced(now, tree.Progress{Head: tip, Made: now})
 		node.Heard(now, link, tree.Status{Clock: now, Echo: now, Age: age, Head: tip, Path: []tree.ID{2}})
 		node.Step(now)
 		node.Answered(now, link, true)
@@ -233,7 +235,7 @@ func TestAFarNodeIsCurrentIfItCanKnowAndKeepsUpEitherWay(t *testing.T) {
 			node.Heard(now, link, tree.Status{Clock: now, Echo: now - roundTrip, Head: tip, Path: []tree.ID{2}})
 			node.Step(now)
 			node.Answered(now, link, true)
-			node.Advanced(now, link, tree.Progress{Head: tip, Made: now})
+			node.Advanced(now, tree.Progress{Head: tip, Made: now})
 			view := node.View()
 			if current := view.Stale(now) == ""; current && !canKnow || seq > 15 && (current != canKnow || !view.KeepsUp(now)) {
 				t.Fatalf("%v away, at partial block %d, it says %q, and keeping up is %v", roundTrip, seq, view.Stale(now), view.KeepsUp(now))

@@ -2,7 +2,6 @@ package tree
 
 import (
 	"cmp"
-	"slices"
 	"time"
 )
 
@@ -99,7 +98,7 @@ func (n *Node) need(now time.Duration) need {
 		return starved // whatever the neighbours claim
 	case n.quickerSeed(now) != nil:
 		return starved
-	case served && n.search.displaced(now, n.upstream.delay()):
+	case served && n.search.displaced(now, n.upstream.delay()+n.upstream.slowness()):
 		return displaced
 	case usable < standbys:
 		return exposed
@@ -216,13 +215,8 @@ func (n *Node) standbyCost(now time.Duration, other *neighbour) time.Duration {
 	cost := n.offer(now, other)
 	if other.leadsThrough(n.id) || other.status.Room == Full {
 		cost += unsoundPenalty
-	} else if other.status.Room != Open {
+	} else if other.status.Room != Open && (n.upstream == nil || !n.upstream.status.Slow) {
 		cost += filledPenalty
 	}
-	for _, id := range other.status.Path {
-		if slices.Contains(n.path, id) {
-			cost += sharedPenalty
-		}
-	}
-	return cost
+	return cost + n.overlap(other)
 }

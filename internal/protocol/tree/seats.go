@@ -30,7 +30,7 @@ type Capacity struct {
 // The capacities of the two kinds of node. A validator needs its link for consensus, so it leaves the fan-out to read nodes.
 var (
 	ValidatorCapacity = Capacity{Followers: 1, Reserve: 3, Links: 32, Rest: 30 * time.Second}
-	ReaderCapacity    = Capacity{Followers: 12, Reserve: 4, Links: 96}
+	ReaderCapacity    = Capacity{Followers: 16, Reserve: 4, Links: 96}
 )
 
 // Seats counts a node's followers against its Capacity.

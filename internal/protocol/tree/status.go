@@ -81,6 +81,8 @@ type Status struct {
 	Lane chain.Validator
 	Cost time.Duration
 	Room Room
+	// Slow says that the sender's own host or backlog delays what it passes on.
+	Slow bool
 	// Vacancy comes only with an Echo, and may be empty.
 	Vacancy Vacancy
 }
@@ -95,12 +97,15 @@ type Vacancy struct {
 // A View is a read node's place in the tree at one moment. It never changes, and judges
 // staleness by the time of asking, so it is right even after the node was paused.
 type View struct {
-	// Upstream is the URL followed, if any.
-	Upstream string
-	Path     []ID
-	Lane     chain.Validator
-	Cost     time.Duration
-	Vacancy  Vacancy
+	// Upstream is the URL followed, if any, and Second that of the other parent.
+	Upstream, Second string
+	Path             []ID
+	Lane             chain.Validator
+	Cost             time.Duration
+	Vacancy          Vacancy
+	// Slow is as in Status. Work is how long a partial block usually waits for the node, from its arrival until it is shown.
+	Slow bool
+	Work time.Duration
 
 	vouched, probation, behind, due, unlocked, unfinal time.Duration
 	// distance is the round trip to the validator at the root.

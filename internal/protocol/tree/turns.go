@@ -39,7 +39,7 @@ func (n *Node) chargeTurns(now time.Duration) {
 		return
 	}
 	for _, other := range []*neighbour{n.upstream, n.asked} {
-		if other != nil && n.deficit() > 0 {
+		if other != nil && n.deficit() > 0 && n.backlog(now) <= 1 {
 			n.turns.spent[sourceOf(other)] += min(now-n.stepped, pausedAfter)
 		}
 	}

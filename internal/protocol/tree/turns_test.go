@@ -34,7 +34,7 @@ const (
 
 func (s *siege) advance(link tree.Link, seq uint64) {
 	s.head = seq
-	s.node.Advanced(s.now, link, tree.Progress{Head: tree.Tip{Term: 1, Seq: seq}, Locked: seq, Made: time.Duration(seq) * 100 * ms})
+	s.node.Advanced(s.now, tree.Progress{Head: tree.Tip{Term: 1, Seq: seq}, Locked: seq, Made: time.Duration(seq) * 100 * ms})
 }
 
 func (s *siege) tell(link tree.Link, roundTrip time.Duration) {

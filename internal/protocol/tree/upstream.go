@@ -10,30 +10,17 @@ import (
 const SnapshotGain = 300
 
 const (
-	// lateAfter is how long another neighbour may be ahead, beyond what is usual, while the upstream delivers nothing.
+	// lateAfter is how long another neighbour may be ahead, beyond what is usual, while the parents deliver nothing.
 	lateAfter = 30 * time.Millisecond
 	// When we are behind, the upstream must gain on the chain from one such period to the next.
 	gainPeriod   = 400 * time.Millisecond
 	loadingGrace = 2 * time.Second
 	// lockPatience is how long an upstream may leave us stale for want of a lock, while another neighbour is sound.
 	lockPatience = time.Second
-	// wordPatience is the same for want of a current validator's word. Each read node above us, up to patientHops
-	// of them, adds hopPatience: the highest one's move cures its whole subtree.
-	wordPatience, hopPatience = time.Second, 200 * time.Millisecond
-	patientHops               = 5
-	// Time for which an upstream has left us stale is forgiven so many times more slowly. So one that is stale by fits is left too.
-	forgiveness = 4
+	// wordPatience is the same for want of a current validator's word. At the end of a halt, that comes to all at about the same time.
+	wordPatience = 200 * time.Millisecond
 	// catchingUp is the deficit, in partial blocks, above which lateness is our own doing.
 	catchingUp = 5
-
-	// When moving again and again does not help, the machine or the network is overloaded,
-	// and moves only add to that. So each race or forced move is remembered for moveCost,
-	// and each beyond freeMoves adds moveCost/moveDamping to the timeout. Only countedMoves
-	// are remembered, so that a real failure during an overload is still repaired soon.
-	moveCost     = 5 * time.Second
-	freeMoves    = 2
-	countedMoves = 4
-	moveDamping  = 40
 
 	answerTimeout = 250 * time.Millisecond
 	maxRoundTrip  = time.Second
@@ -49,6 +36,7 @@ const (
 	// Added to a delay, to steer the choice.
 	crossingPenalty = 30 * time.Millisecond
 	reservePenalty  = 30 * time.Millisecond
+	slowPenalty     = 60 * time.Millisecond
 	faultPenalty    = 100 * time.Millisecond
 	snapshotPenalty = 300 * time.Millisecond
 	unsoundPenalty  = 500 * time.Millisecond
@@ -63,11 +51,6 @@ func (d *debt) excess(now, allowed time.Duration) time.Duration {
 	return max(time.Duration(*d)-now-allowed, 0)
 }
 
-func (n *Node) noteForced(now time.Duration) {
-	n.forced.spend(now, moveCost)
-	n.forced = min(n.forced, debt(now+countedMoves*moveCost))
-}
-
 // A watch is what we hold against the present upstream.
 type watch struct {
 	since time.Duration // from when it is answerable
@@ -75,15 +58,17 @@ type watch struct {
 	checked time.Duration // when the deficit was last compared
 	deficit uint64
 
-	// outranked is for how long it has lately left us stale while another would not have, as of weighed.
-	outranked, weighed time.Duration
+	// level is when it last had delivered as much as the second parent.
+	level time.Duration
+	// served is when a parent last had word from a current validator, or no other neighbour had.
+	served time.Duration
 
 	// moveAt is set while another neighbour looks better: if that lasts until then, we move.
 	moveAt time.Duration
 
-	// asked is when the last Follow was sent, and toRace whether the upstream was to stay.
-	asked  time.Duration
-	toRace bool
+	// asked is when the last Follow was sent, and forSecond whether the upstream was to stay.
+	asked     time.Duration
+	forSecond bool
 	// roundTrip is that to whom it was sent, as it was then. By its echoes a neighbour can claim any, and so any patience.
 	roundTrip time.Duration
 }
@@ -110,23 +95,12 @@ func (n *Node) chooseUpstream(now time.Duration) {
 	}
 	if best := n.sounderNeighbour(now); best != nil {
 		n.upstream.candidate.faulted = now
-		n.ask(now, best, true, "the upstream has no word from a current validator")
+		n.askSecond(now, best, true, "no parent has word from a current validator")
 		return
 	}
 	if n.late(now) {
 		if best := n.bestOffer(now, true, true); best != nil {
-			n.noteForced(now)
-			if best.status.Head.Seq > n.progress.Head.Seq+SnapshotGain { // It will send a snapshot, which only the upstream may.
-				n.upstream.candidate.faulted = now
-				n.ask(now, best, true, "the upstream is late, and this node is far behind")
-				return
-			}
-			if second := n.race.second; second != nil { // both have failed us
-				n.upstream.candidate.faulted = now
-				second.candidate.faulted = now
-			}
-			n.ask(now, best, true, "the upstream is late")
-			n.watch.toRace = true
+			n.replaceLate(now, best)
 			return
 		}
 	}
@@ -139,7 +113,6 @@ func (n *Node) chooseUpstream(now time.Duration) {
 	}
 	if fault != "" {
 		if best := n.bestOffer(now, true, mustBeAhead); best != nil {
-			n.noteForced(now)
 			n.upstream.candidate.faulted = now
 			n.drop(now, n.upstream, faultRest, fault)
 			n.ask(now, best, true, "the last one "+fault)
@@ -147,37 +120,51 @@ func (n *Node) chooseUpstream(now time.Duration) {
 		return
 	}
 	n.improve(now)
+	n.seekSecond(now)
 }
 
-// sounderNeighbour returns a sound neighbour, once the upstream has for too long kept up without being current. Otherwise it returns nil.
-// A validator with a slow disk does that. Only time in which there was a choice counts, so the end of a halt moves nobody.
+// replaceLate asks a neighbour for what no parent has delivered. The upstream stays, since a needless second stream costs only bytes.
+func (n *Node) replaceLate(now time.Duration, other *neighbour) {
+	if other.status.Head.Seq > n.progress.Head.Seq+SnapshotGain { // It will send a snapshot, which only the upstream may.
+		n.upstream.candidate.faulted = now
+		n.ask(now, other, true, "the upstream is late, and this node is far behind")
+		return
+	}
+	if n.second != nil {
+		n.second.candidate.faulted = now
+	}
+	n.askSecond(now, other, true, "the upstream is late")
+}
+
+// sounderNeighbour returns a sound neighbour, if the parents keep up without being current. Otherwise it returns nil. A validator with a slow disk does that.
 func (n *Node) sounderNeighbour(now time.Duration) (best *neighbour) {
-	w := &n.watch
-	elapsed := min(now-w.weighed, calmStep)
-	if w.weighed = now; n.upstream.lapsed(now) && now >= w.since && n.deficit() <= catchingUp {
+	if n.upstream.lapsed(now) && (n.second == nil || n.second.lapsed(now)) && now >= n.watch.since && n.deficit() <= catchingUp {
 		best = n.bestOffer(now, true, false)
 	}
 	if best == nil || !best.sound(now) {
-		w.outranked = max(w.outranked-elapsed/forgiveness, 0)
-		return nil
+		n.watch.served = now
 	}
-	above := min(len(n.upstream.status.Path)-1, patientHops)
-	if w.outranked += elapsed; w.outranked <= wordPatience+time.Duration(above)*hopPatience {
+	if now-n.watch.served <= wordPatience {
 		return nil
 	}
 	return best
 }
 
-// late reports whether a neighbour has shown a signed head that the upstream should have delivered by now.
+// late reports whether a neighbour has shown a signed head that a parent should have delivered by now.
 func (n *Node) late(now time.Duration) bool {
-	if n.arrival.inHand(now, n.progress) {
+	if n.backlog(now) > 0 {
 		return false
 	}
-	behind := n.View().behind
-	timeout := lateAfter + n.upstream.late + n.forced.excess(now, freeMoves*moveCost)/moveDamping
-	active := max(n.advanced, n.watch.since)
+	behind, active := n.View().behind, max(n.advanced, n.watch.since)
+	timeout := lateAfter + n.upstream.late
+	if n.second != nil {
+		timeout = max(timeout, lateAfter+n.second.late)
+	}
 	if n.deficit() > catchingUp {
 		active += silentAfter // history comes in fits and starts
+	}
+	if n.own.slow() {
+		timeout += silentAfter // It may be in our own socket.
 	}
 	return behind != never && now-max(behind, active) > timeout
 }
@@ -185,7 +172,7 @@ func (n *Node) late(now time.Duration) bool {
 // losingGround reports whether we are behind, and no less so than a gainPeriod ago.
 func (n *Node) losingGround(now time.Duration) bool {
 	w, deficit := &n.watch, n.deficit()
-	if deficit == 0 || now < w.since {
+	if deficit == 0 || now < w.since || n.backlog(now) > 1 {
 		w.checked, w.deficit = now, 0
 	}
 	if now-w.checked < gainPeriod {
@@ -193,25 +180,18 @@ func (n *Node) losingGround(now time.Duration) bool {
 	}
 	last := w.deficit
 	w.checked, w.deficit = now, deficit
-	return last > 1 && deficit >= last && n.forced.excess(now, freeMoves*moveCost) == 0
-}
-
-// deficit returns how many partial blocks the furthest neighbour is ahead.
-func (n *Node) deficit() (deficit uint64) {
-	for _, neighbour := range n.neighbours {
-		if seq := neighbour.status.Head.Seq; neighbour.ahead() && seq > n.progress.Head.Seq {
-			deficit = max(deficit, seq-n.progress.Head.Seq)
-		}
-	}
-	return deficit
+	return last > 1 && deficit >= last
 }
 
 // improve moves to a neighbour that has been clearly nearer for a while.
 func (n *Node) improve(now time.Duration) {
 	up, w := n.upstream, &n.watch
-	best := n.bestOffer(now, false, n.deficit() > catchingUp)
+	best := n.bestOffer(now, up.status.Slow, n.deficit() > catchingUp) // A slow node's followers are in need.
+	if second := n.second; second != nil && n.fitAt == now && (best == nil || n.offer(now, second) <= n.offer(now, best)) {
+		best = second
+	}
 	switch {
-	case best == nil || now < w.since || n.race.second != nil || n.turns.taken(best) > n.turns.taken(up) || !n.prefers(now, best):
+	case best == nil || now < w.since || n.turns.taken(best) > n.turns.taken(up) || !n.prefers(now, best):
 		w.moveAt = 0
 	case w.moveAt == 0 && (!n.thin.holds(now) || !n.leadsTheWay(now, best)):
 		// The random part lets a crowd thin out one by one.
@@ -224,28 +204,33 @@ func (n *Node) improve(now time.Duration) {
 		if up.late > displacedBy {
 			up.candidate.faulted = now
 		}
-		n.ask(now, best, false, "it is nearer")
+		if best == n.second {
+			n.swap(now)
+		} else {
+			n.ask(now, best, up.status.Slow, "it is nearer")
+		}
 	}
 }
 
-// prefers reports whether to leave a working upstream for this neighbour. A node that is behind, or has lately had to move
-// often, stays where it is, unless the move would spare the link between regions. That link may be the very trouble.
+// prefers reports whether to leave a working upstream for this neighbour. A node that is behind
+// stays where it is, unless the move would spare the link between regions. That link may be the very trouble.
 func (n *Node) prefers(now time.Duration, other *neighbour) bool {
 	switch spares := other.toll() < n.upstream.toll(); {
 	case n.deficit() > catchingUp:
 		// A near validator that is behind too gets its history last of all, so the stream must not wait for that.
 		stranded := n.upstream.toll() == 0 && !n.upstream.sound(now)
 		return spares && n.leadsTheWay(now, other) || (spares || stranded) && other.sound(now)
-	case spares && other.status.Cost >= n.upstream.delay(): // It could as well move to us, and both moves would make a loop.
+	case spares && other.status.Cost >= n.upstream.delay() && (n.second == nil || other.status.Cost >= n.upstream.delay()+hopCost):
+		// It could as well move to us, and both moves would make a loop. A node with a second parent can risk that to break a tie.
 		return false
 	default:
-		return other.sound(now) && (spares || n.forced.excess(now, freeMoves*moveCost) == 0) && n.worthMoving(n.offer(now, other))
+		return other.sound(now) && n.worthMoving(n.offer(now, other))
 	}
 }
 
 // worthMoving reports whether a path of this cost would be clearly better than the upstream's.
 func (n *Node) worthMoving(offer time.Duration) bool {
-	cost := n.upstream.delay() + n.upstream.toll()
+	cost := n.upstream.delay() + n.upstream.toll() + n.upstream.slowness()
 	if n.upstream.status.Room >= Crowded {
 		cost += reservePenalty
 	}
@@ -255,11 +240,7 @@ func (n *Node) worthMoving(offer time.Duration) bool {
 // bestOffer returns the best neighbour that would take us and has something to give, or nil.
 func (n *Node) bestOffer(now time.Duration, urgent, mustBeAhead bool) (best *neighbour) {
 	for _, other := range n.neighbours {
-		if n.Follows(other.link) || !other.measured() || other.silent(now) || other.leadsThrough(n.id) ||
-			!other.status.Room.admits(urgent) || now-other.refused < refusalRest {
-			continue
-		}
-		if !other.ahead() && (mustBeAhead || !other.sound(now)) && !n.leadsTheWay(now, other) {
+		if !n.wouldTake(now, other, urgent) || !other.ahead() && (mustBeAhead || !other.sound(now)) && !n.leadsTheWay(now, other) {
 			continue
 		}
 		if best == nil || cmp.Or(n.turns.taken(other)-n.turns.taken(best), cmp.Compare(n.offer(now, other), n.offer(now, best))) < 0 {
@@ -269,9 +250,15 @@ func (n *Node) bestOffer(now time.Duration, urgent, mustBeAhead bool) (best *nei
 	return best
 }
 
+// wouldTake reports whether the neighbour could become a parent.
+func (n *Node) wouldTake(now time.Duration, other *neighbour, urgent bool) bool {
+	return !n.Follows(other.link) && other.measured() && !other.silent(now) && !other.leadsThrough(n.id) &&
+		other.status.Room.admits(urgent) && now-other.refused >= refusalRest
+}
+
 // offer returns what following the neighbour would cost.
 func (n *Node) offer(now time.Duration, other *neighbour) time.Duration {
-	cost := other.delay() + other.toll()
+	cost := other.delay() + other.toll() + other.slowness()
 	switch {
 	case n.leadsTheWay(now, other):
 		cost = 0 // However stale it is, what it has need not cross the distance again.
@@ -284,11 +271,14 @@ func (n *Node) offer(now time.Duration, other *neighbour) time.Duration {
 	if now-other.candidate.faulted < grudge {
 		cost += faultPenalty
 	}
+	if n.Follows(other.link) && other.status.Room < Crowded {
+		return cost // The place that fills it is our own.
+	}
 	return cost + other.status.Room.penalty()
 }
 
 func (n *Node) ask(now time.Duration, other *neighbour, urgent bool, reason string) {
-	n.asked, n.watch.asked, n.watch.toRace = other, now, false
-	n.watch.roundTrip = min(other.best().roundTrip, maxRoundTrip)
+	n.asked, n.watch.asked, n.watch.forSecond = other, now, false
+	n.watch.roundTrip = min(other.best.roundTrip, maxRoundTrip)
 	n.actions = append(n.actions, Action{Verb: Follow, Link: other.link, URL: other.candidate.url, Urgent: urgent, Reason: reason})
 }

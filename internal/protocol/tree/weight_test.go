@@ -6,13 +6,11 @@ import (
 	"time"
 
 	"kestrel/chain"
-	"kestrel/internal/lab/knownissue"
-	"kestrel/internal/protocol/tree"
 )
 
 // A weight is what one partial block costs a node, as the relay's driver spends it.
 type weight struct {
-	// send is for each follower. Decoding holds up one link, and executing all of them.
+	// send is for each follower. Executing holds up the node's decisions.
 	send, decode, execute time.Duration
 	// stalls is the chance that the machine takes up to 100 ms out of a piece of work. One host in eight has five times as many.
 	stalls float64
@@ -24,6 +22,10 @@ type weight struct {
 type labour struct {
 	sending, computing time.Duration // until
 	executing          uint64        // a seq, which it has already passed on
+	inbox              []func()      // partial blocks, which wait behind all news
+	// decoding is the latest seq that has come, and decoded when it is ready.
+	decoding uint64
+	decoded  time.Duration
 }
 
 // transmit returns how long a message takes to leave the host.
@@ -54,21 +56,38 @@ func (h *host) compute(seq uint64, usual time.Duration) time.Duration {
 	return h.computing
 }
 
+// decode takes a partial block that has come. Of two copies, only the first costs anything.
 func (c *wire) decode(seq uint64, deliver func()) {
-	client, w := c.client, c.client.world
-	if c.read = max(c.read, w.now); seq != 0 && client.process == c.processes[client] && client.node.Follows(c.link) {
-		w.after(c.read-w.now, func() {
-			client.do(c.processes[client], func() { client.node.Arrived(client.clock(), c.link, w.progress(seq).Head) })
-		})
-		c.read = client.compute(seq, w.weight.decode)
+	client, w, p := c.client, c.client.world, c.processes[c.client]
+	client.hear(p, func(at time.Duration) { client.node.Arrived(at, c.link, w.progress(seq).Head) })
+	if w.weight == nil || client.process != p || !client.node.Follows(c.link) {
+		client.do(p, deliver)
+		return
 	}
-	w.after(c.read-w.now, deliver)
+	if seq > p.decoding {
+		p.decoding, p.decoded = seq, client.compute(seq, w.weight.decode)
+	}
+	if seq == p.decoding {
+		c.read = max(c.read, p.decoded)
+	}
+	w.after(max(c.read-w.now, 0), func() {
+		p.inbox = append(p.inbox, deliver)
+		client.unpack(p)
+	})
 }
 
-func (h *host) execute(from tree.Link, seq uint64) {
+func (h *host) unpack(p *process) {
+	for len(p.inbox) > 0 && p.executing == 0 {
+		next := p.inbox[0]
+		p.inbox = p.inbox[1:]
+		h.do(p, next)
+	}
+}
+
+func (h *host) execute(seq uint64) {
 	w, p := h.world, h.process
 	if w.weight == nil {
-		h.advance(from, seq)
+		h.advance(seq)
 		return
 	}
 	h.executing = seq
@@ -78,8 +97,9 @@ func (h *host) execute(from tree.Link, seq uint64) {
 	w.after(h.compute(seq, w.weight.execute)-w.now, func() {
 		if p.executing = 0; p == h.process {
 			w.weight.lags = append(w.weight.lags, w.now-w.made[seq])
-			h.backlog = slices.Insert(h.backlog, 0, func() { h.advance(from, seq) })
+			h.backlog = slices.Insert(h.backlog, 0, func() { h.advance(seq) })
 			h.clearBacklog()
+			h.unpack(p)
 		}
 	})
 }
@@ -107,13 +127,13 @@ func TestATreeComesToRestUnderLargePartialBlocks(t *testing.T) {
 	})
 }
 
-// Each hop decodes a whole partial block before it passes that on, so the stalls of all hops add up.
-func TestKnownIssueFourHundredBusyReadNodesShowPaymentsLate(t *testing.T) {
+// Each hop decodes a whole partial block before it passes that on, so with one parent the stalls of all hops would add up.
+func TestFourHundredBusyReadNodesShowPaymentsWithin300ms(t *testing.T) {
 	settled(t, 10, 400, func(w *world) {
 		w.weight = &weight{send: 4 * ms, decode: 20 * ms, execute: 25 * ms, stalls: 0.05}
 		w.run(3 * time.Second)
-		_, _, lag := w.unrest(8)
-		w.t.Logf("a p99 of %s", lag)
-		knownissue.Expect(w.t, "the tree alone takes longer than the 300 ms for 'paid'", lag > 300*ms)
+		if _, _, lag := w.unrest(8); lag > 300*ms {
+			w.t.Errorf("a p99 of %s", lag)
+		}
 	})
 }

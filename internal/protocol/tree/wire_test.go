@@ -71,14 +71,21 @@ func (h *host) dial(link tree.Link, server *host) {
 	})
 }
 
-func (c *wire) send(from *host, receive func()) { c.carry(from, 0, receive) }
+func (c *wire) send(from *host, receive func()) {
+	to := c.other(from)
+	c.carry(from, 0, func() { to.do(c.processes[to], receive) })
+}
+
+func (c *wire) other(end *host) *host {
+	if end == c.server {
+		return c.client
+	}
+	return c.server
+}
 
 // carry delivers in order: the partial block with this seq, or with 0 a small message. Across a partition the link goes quiet, and both ends give it up later.
-func (c *wire) carry(from *host, seq uint64, receive func()) {
-	w, to := from.world, c.server
-	if from == c.server {
-		to = c.client
-	}
+func (c *wire) carry(from *host, seq uint64, arrive func()) {
+	w, to := from.world, c.other(from)
 	if from.side != to.side && !c.cut {
 		c.sever()
 	}
@@ -87,12 +94,7 @@ func (c *wire) carry(from *host, seq uint64, receive func()) {
 	}
 	delay := netem.RoundTrip(from.region, to.region)/2 + from.late + time.Duration(w.random.IntN(3))*ms
 	c.due[to] = max(c.due[to], w.now+from.transmit(seq)+delay)
-	deliver := func() { to.do(c.processes[to], receive) }
-	if w.weight != nil && to == c.client {
-		w.after(c.due[to]-w.now, func() { c.decode(seq, deliver) })
-	} else {
-		w.after(c.due[to]-w.now, deliver)
-	}
+	w.after(c.due[to]-w.now, arrive)
 }
 
 func (c *wire) sever() {
@@ -210,7 +212,7 @@ func (c *wire) pump() {
 	client, forged := c.client, c.server.conduct == forging
 	for ; c.seated && c.cursor < max(c.shown(), c.server.executing); c.cursor++ {
 		seq := c.cursor + 1
-		c.carry(c.server, seq, func() {
+		take := func() {
 			switch {
 			case !client.node.Follows(c.link) || seq <= client.head:
 			case forged:
@@ -218,9 +220,10 @@ func (c *wire) pump() {
 			case seq > client.head+1:
 				client.world.t.Fatalf("%s has %d, and was sent %d", client, client.head, seq)
 			default:
-				client.execute(c.link, seq)
+				client.execute(seq)
 			}
-		})
+		}
+		c.carry(c.server, seq, func() { c.decode(seq, take) })
 	}
 }
 
@@ -228,7 +231,7 @@ func (c *wire) tell(echo time.Duration) {
 	w, server := c.server.world, c.server
 	status := tree.Status{
 		Clock: server.clock(), Echo: echo, Head: w.progress(c.shown()).Head, Room: server.seats.Room(server.clock()),
-		Age: server.view.Age(server.clock()), Path: server.view.Path, Cost: server.view.Cost,
+		Age: server.view.Age(server.clock()), Path: server.view.Path, Cost: server.view.Cost, Slow: server.view.Slow,
 	}
 	if server.validator {
 		status.Age, status.Path = 0, []tree.ID{server.id}
@@ -244,7 +247,9 @@ func (c *wire) tell(echo time.Duration) {
 	} else {
 		status.Vacancy = server.view.Vacancy
 	}
-	c.send(server, func() { c.client.node.Heard(c.client.clock(), c.link, status) })
+	c.carry(server, 0, func() {
+		c.client.hear(c.processes[c.client], func(at time.Duration) { c.client.node.Heard(at, c.link, status) })
+	})
 }
 
 func (h *host) referrals() (urls []string) {

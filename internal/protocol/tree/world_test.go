@@ -79,6 +79,7 @@ type process struct {
 
 	pausedAt time.Duration
 	backlog  []func()
+	clearing bool // it hears all that has waited before it steps
 	labour
 }
 
@@ -140,7 +141,7 @@ func (w *world) propose() {
 	for _, h := range w.validators {
 		w.after(netem.RoundTrip(region, h.region)/2, func() {
 			if h.side == 0 {
-				h.do(h.process, func() { h.advance(0, max(seq, h.head)) })
+				h.do(h.process, func() { h.advance(max(seq, h.head)) })
 			}
 		})
 	}
@@ -190,7 +191,8 @@ func (h *host) resume() {
 func (h *host) clearBacklog() {
 	backlog := h.backlog
 	h.backlog = nil
-	for _, do := range backlog {
+	for i, do := range backlog {
+		h.clearing = i < len(backlog)-1
 		h.do(h.process, do)
 	}
 }
@@ -205,11 +207,25 @@ func (h *host) do(p *process, something func()) {
 		something()
 	default:
 		h.checkHonesty()
-		if something(); h.executing == 0 {
+		if something(); h.executing == 0 && !h.clearing {
 			h.step()
 		}
 		h.checkHonesty()
 	}
+}
+
+// hear is do for a message. The link's own goroutine notes when it came, also during an execution.
+func (h *host) hear(p *process, report func(at time.Duration)) {
+	if p == nil || p != h.process {
+		return
+	}
+	at, paused := h.clock(), h.pausedAt != 0
+	h.do(p, func() {
+		if paused {
+			at = h.clock()
+		}
+		report(at)
+	})
 }
 
 // checkHonesty allows the 500 ms of the promise from when a partial block could have arrived.
@@ -242,7 +258,7 @@ func (h *host) step() {
 	}
 }
 
-func (h *host) advance(from tree.Link, seq uint64) {
+func (h *host) advance(seq uint64) {
 	w := h.world
 	h.head, h.silence, h.advanced = seq, max(h.silence, w.now-h.advanced), w.now
 	for _, session := range h.sessions {
@@ -251,7 +267,7 @@ func (h *host) advance(from tree.Link, seq uint64) {
 	if h.validator {
 		h.tellAll()
 	} else {
-		h.node.Advanced(h.clock(), from, w.progress(seq))
+		h.node.Advanced(h.clock(), w.progress(seq))
 	}
 }
 

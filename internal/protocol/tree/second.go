@@ -1,0 +1,167 @@
+package tree
+
+import (
+	"slices"
+	"time"
+
+	"kestrel/chain"
+)
+
+// A node has two parents if it can. Both send it the whole stream, and it takes each partial block and certificate from the first
+// to bring it. So neither's stall, death or lie costs any time. The upstream is the one that gives the node its path, and takes its payments.
+const (
+	// An upstream has failed once the second is a whole beat ahead. Less comes from where the proposer happens to be.
+	outpaced = chain.PartialInterval
+	// unfitFor is how long a second parent may be of no use, or a burden, before it is let go.
+	unfitFor = 500 * time.Millisecond
+	// secondWait lets those who need a place for their only stream take it first.
+	secondWait = 3 * moveWait
+
+	// Two streams over one link delay each other by the time that one takes to cross it. So a second is taken
+	// only while that is under roomyWay. Beyond crowdedWay it is let go, and none is taken unforced for crowdedRest.
+	roomyWay, crowdedWay = 10 * time.Millisecond, 25 * time.Millisecond
+	crowdedRest          = time.Minute
+)
+
+// parents may hold nil.
+func (n *Node) parents() [2]*neighbour { return [2]*neighbour{n.second, n.upstream} }
+
+// rankParents makes the second the upstream if that has failed, and lets go of a second that is unfit.
+func (n *Node) rankParents(now time.Duration) {
+	if n.second == nil {
+		return
+	}
+	if n.second.delivered.Seq <= n.upstream.delivered.Seq || now < n.watch.since {
+		n.watch.level = now
+	}
+	failed := now-n.watch.level > outpaced && !n.upstreamOutranks(now) || n.second.outranks(now, n.upstream)
+	if failed && !n.second.leadsThrough(n.id) {
+		n.swap(now)
+	}
+	if n.second.status.Room < Crowded {
+		// One that has come in need leaves a crowded node first, and then the others one by one.
+		n.seatUntil = now + moveWait + time.Duration(n.id%16)*moveWait/8
+	}
+	if n.secondIsFit(now) {
+		n.fitAt = now
+	} else if now-n.fitAt > unfitFor {
+		n.dismissSecond(now)
+	}
+}
+
+func (n *Node) secondIsFit(now time.Duration) bool {
+	second := n.second
+	return second.keepsUp(now, n.progress) && second.delivered.Seq+1 >= n.progress.Head.Seq &&
+		(second.sound(now) || !n.upstream.sound(now)) && // In a halt nobody is sound.
+		n.independent(second) && now <= n.seatUntil && second.crossing() < crowdedWay && n.hasRoom(now)
+}
+
+// hasRoom reports whether nothing shows that the node's link is needed for the one stream.
+func (n *Node) hasRoom(now time.Duration) bool {
+	return n.deficit() <= catchingUp && !n.thin.holds(now) && now >= n.slow.until
+}
+
+// independent reports whether the neighbour gets its stream though the upstream stalls. One that follows
+// the upstream too does, from its own second. The order of their ids keeps such nodes from relying on each other.
+func (n *Node) independent(other *neighbour) bool {
+	path, above := other.status.Path, n.upstream.status.Path
+	if other.leadsThrough(n.id) || len(path) == 0 || len(above) == 0 {
+		return false
+	}
+	return !slices.Contains(path, above[len(above)-1]) || path[len(path)-1] < n.id
+}
+
+// dismissSecond keeps the better of the two parents.
+func (n *Node) dismissSecond(now time.Duration) {
+	second := n.second
+	if second == n.farSender() {
+		n.slow.note(now, second.link)
+	}
+	if second.crossing() >= crowdedWay {
+		n.secondAt = now + crowdedRest
+	}
+	switch {
+	case second.leadsThrough(n.id):
+	case (n.thin.holds(now) || now < n.slow.until) && second.ahead() && !n.upstream.ahead():
+		n.swap(now) // However slow its way here is, the other has nothing to send.
+	case !second.keepsUp(now, n.progress) || second.delivered.Seq+1 < n.upstream.delivered.Seq:
+		second.candidate.faulted = now
+	case !n.upstreamOutranks(now) && n.offer(now, second) < n.offer(now, n.upstream):
+		n.swap(now)
+	}
+	n.releaseSecond(now)
+}
+
+// upstreamOutranks reports whether a swap would make us stale.
+func (n *Node) upstreamOutranks(now time.Duration) bool {
+	return n.upstream.keepsUp(now, n.progress) && n.upstream.outranks(now, n.second)
+}
+
+func (n *Node) swap(now time.Duration) {
+	n.upstream, n.second = n.second, n.upstream
+	n.watch.level, n.watch.moveAt = now, 0
+	n.takePath()
+}
+
+// replaceUpstream keeps the old one as the second, if the present second depends on the new one.
+func (n *Node) replaceUpstream(now time.Duration, next *neighbour) {
+	old := n.upstream
+	n.upstream = next
+	if n.takePath(); !n.hasRoom(now) {
+		n.releaseSecond(now)
+	} else if old != nil && n.second != nil && !n.independent(n.second) {
+		old, n.second = n.second, old
+	}
+	n.unfollow(now, old)
+}
+
+func (n *Node) releaseSecond(now time.Duration) {
+	second := n.second
+	if n.second = nil; second != nil && second.silent(now) {
+		n.drop(now, second, faultRest, "it fell silent")
+	} else {
+		n.unfollow(now, second)
+	}
+}
+
+// seekSecond takes a second parent before it is needed, or a better one. It takes only a place that is free.
+func (n *Node) seekSecond(now time.Duration) {
+	if n.asked != nil || now < n.secondAt || !n.upstream.sound(now) || n.upstream.crossing() >= roomyWay || !n.hasRoom(now) {
+		return
+	}
+	var best *neighbour
+	for _, other := range n.neighbours {
+		if n.wouldTake(now, other, false) && other.sound(now) && other.keepsUp(now, n.progress) && n.independent(other) &&
+			other.crossing() < roomyWay && (best == nil || n.secondCost(now, other) < n.secondCost(now, best)) {
+			best = other
+		}
+	}
+	if best != nil && (n.second == nil || n.betterSecond(now, best)) {
+		n.askSecond(now, best, false, "as a second parent")
+	}
+}
+
+// betterSecond allows only the changes that matter. A second is seldom first, so a few milliseconds do not.
+func (n *Node) betterSecond(now time.Duration, other *neighbour) bool {
+	return (other.toll() < n.second.toll() || other.slowness() < n.second.slowness()) && n.secondCost(now, other) < n.secondCost(now, n.second)
+}
+
+// secondCost favours a neighbour that will not stall together with the upstream, but above all one that spares the link between regions.
+func (n *Node) secondCost(now time.Duration, other *neighbour) time.Duration {
+	return n.offer(now, other) + other.toll() + min(n.overlap(other), sharedPenalty)
+}
+
+func (n *Node) overlap(other *neighbour) (cost time.Duration) {
+	for _, id := range other.status.Path {
+		if slices.Contains(n.path, id) {
+			cost += sharedPenalty
+		}
+	}
+	return cost
+}
+
+// askSecond is ask for a stream beside the upstream's, in place of the second's.
+func (n *Node) askSecond(now time.Duration, other *neighbour, urgent bool, reason string) {
+	n.ask(now, other, urgent, reason)
+	n.watch.forSecond = true
+}
