@@ -159,6 +159,21 @@ func (n *neighbour) leadsThrough(self ID) bool {
 	return len(n.status.Path) >= MaxDepth || slices.Contains(n.status.Path, self)
 }
 
+// wouldTake reports whether the neighbour could become a parent.
+func (n *neighbour) wouldTake(now time.Duration, self ID, urgent bool) bool {
+	return n.measured() && !n.silent(now) && !n.leadsThrough(self) && n.status.Room.admits(urgent) && now-n.refused >= refusalRest
+}
+
+// overlap is the penalty for the nodes that the neighbour's path shares with another.
+func (n *neighbour) overlap(path []ID) (cost time.Duration) {
+	for _, id := range n.status.Path {
+		if slices.Contains(path, id) {
+			cost += sharedPenalty
+		}
+	}
+	return cost
+}
+
 // delay is that of the path through the neighbour. Its own part is only its
 // word; the lateness that we saw for ourselves keeps that honest.
 func (n *neighbour) delay() time.Duration {

@@ -154,7 +154,7 @@ func (n *Node) explore(now time.Duration) {
 // tryVacancy dials a node that a neighbour has recommended, if it may be worth a move.
 // It leaves half of the allowance of dials, and of the places for neighbours, to repairs.
 func (n *Node) tryVacancy(now time.Duration, url string, cost time.Duration) {
-	if n.upstream == nil || !n.worthMoving(cost) || n.dials.excess(now, freeDials*dialCost/2) > 0 || len(n.neighbours) >= maxNeighbours/2 {
+	if n.upstream == nil || !n.upstream.worthLeaving(cost) || n.dials.excess(now, freeDials*dialCost/2) > 0 || len(n.neighbours) >= maxNeighbours/2 {
 		return
 	}
 	if c := n.book.learn(now, url); c != nil && n.book.free(now, c) && now-c.tried > tempos[content].patience {
@@ -218,5 +218,5 @@ func (n *Node) standbyCost(now time.Duration, other *neighbour) time.Duration {
 	} else if other.status.Room != Open && (n.upstream == nil || !n.upstream.status.Slow) {
 		cost += filledPenalty
 	}
-	return cost + n.overlap(other)
+	return cost + other.overlap(n.path)
 }

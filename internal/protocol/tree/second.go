@@ -34,7 +34,7 @@ func (n *Node) rankParents(now time.Duration) {
 	if n.second.delivered.Seq <= n.upstream.delivered.Seq || now < n.watch.since {
 		n.watch.level = now
 	}
-	failed := now-n.watch.level > outpaced && !n.upstreamOutranks(now) || n.second.outranks(now, n.upstream)
+	failed := now-n.watch.level > outpaced && !n.upstream.indispensable(now, n.progress, n.second) || n.second.outranks(now, n.upstream)
 	if failed && !n.second.leadsThrough(n.id) {
 		n.swap(now)
 	}
@@ -53,7 +53,7 @@ func (n *Node) secondIsFit(now time.Duration) bool {
 	second := n.second
 	return second.keepsUp(now, n.progress) && second.delivered.Seq+1 >= n.progress.Head.Seq &&
 		(second.sound(now) || !n.upstream.sound(now)) && // In a halt nobody is sound.
-		n.independent(second) && now <= n.seatUntil && second.crossing() < crowdedWay && n.hasRoom(now)
+		second.independent(n.upstream, n.id) && now <= n.seatUntil && second.crossing() < crowdedWay && n.hasRoom(now)
 }
 
 // hasRoom reports whether nothing shows that the node's link is needed for the one stream.
@@ -63,12 +63,12 @@ func (n *Node) hasRoom(now time.Duration) bool {
 
 // independent reports whether the neighbour gets its stream though the upstream stalls. One that follows
 // the upstream too does, from its own second. The order of their ids keeps such nodes from relying on each other.
-func (n *Node) independent(other *neighbour) bool {
-	path, above := other.status.Path, n.upstream.status.Path
-	if other.leadsThrough(n.id) || len(path) == 0 || len(above) == 0 {
+func (n *neighbour) independent(upstream *neighbour, self ID) bool {
+	path, above := n.status.Path, upstream.status.Path
+	if n.leadsThrough(self) || len(path) == 0 || len(above) == 0 {
 		return false
 	}
-	return !slices.Contains(path, above[len(above)-1]) || path[len(path)-1] < n.id
+	return !slices.Contains(path, above[len(above)-1]) || path[len(path)-1] < self
 }
 
 // dismissSecond keeps the better of the two parents.
@@ -86,15 +86,15 @@ func (n *Node) dismissSecond(now time.Duration) {
 		n.swap(now) // However slow its way here is, the other has nothing to send.
 	case !second.keepsUp(now, n.progress) || second.delivered.Seq+1 < n.upstream.delivered.Seq:
 		second.candidate.faulted = now
-	case !n.upstreamOutranks(now) && n.offer(now, second) < n.offer(now, n.upstream):
+	case !n.upstream.indispensable(now, n.progress, n.second) && n.offer(now, second) < n.offer(now, n.upstream):
 		n.swap(now)
 	}
 	n.releaseSecond(now)
 }
 
-// upstreamOutranks reports whether a swap would make us stale.
-func (n *Node) upstreamOutranks(now time.Duration) bool {
-	return n.upstream.keepsUp(now, n.progress) && n.upstream.outranks(now, n.second)
+// indispensable reports whether to take the other in this one's place would make us stale.
+func (n *neighbour) indispensable(now time.Duration, progress Progress, other *neighbour) bool {
+	return n.keepsUp(now, progress) && n.outranks(now, other)
 }
 
 func (n *Node) swap(now time.Duration) {
@@ -109,7 +109,7 @@ func (n *Node) replaceUpstream(now time.Duration, next *neighbour) {
 	n.upstream = next
 	if n.takePath(); !n.hasRoom(now) {
 		n.releaseSecond(now)
-	} else if old != nil && n.second != nil && !n.independent(n.second) {
+	} else if old != nil && n.second != nil && !n.second.independent(n.upstream, n.id) {
 		old, n.second = n.second, old
 	}
 	n.unfollow(now, old)
@@ -129,39 +129,20 @@ func (n *Node) seekSecond(now time.Duration) {
 	if n.asked != nil || now < n.secondAt || !n.upstream.sound(now) || n.upstream.crossing() >= roomyWay || !n.hasRoom(now) {
 		return
 	}
-	var best *neighbour
+	// A second should not stall together with the upstream, but above all it should spare the link between regions.
+	cost := func(other *neighbour) time.Duration {
+		return n.offer(now, other) + other.toll() + min(other.overlap(n.path), sharedPenalty)
+	}
+	best := n.second
 	for _, other := range n.neighbours {
-		if n.wouldTake(now, other, false) && other.sound(now) && other.keepsUp(now, n.progress) && n.independent(other) &&
-			other.crossing() < roomyWay && (best == nil || n.secondCost(now, other) < n.secondCost(now, best)) {
+		// A second is seldom first, so a few milliseconds are not worth a change.
+		matters := n.second == nil || other.toll() < n.second.toll() || other.slowness() < n.second.slowness()
+		if matters && !n.Follows(other.link) && other.wouldTake(now, n.id, false) && other.sound(now) && other.keepsUp(now, n.progress) &&
+			other.independent(n.upstream, n.id) && other.crossing() < roomyWay && (best == nil || cost(other) < cost(best)) {
 			best = other
 		}
 	}
-	if best != nil && (n.second == nil || n.betterSecond(now, best)) {
-		n.askSecond(now, best, false, "as a second parent")
+	if best != n.second {
+		n.ask(now, best, forSecond, "as a second parent")
 	}
-}
-
-// betterSecond allows only the changes that matter. A second is seldom first, so a few milliseconds do not.
-func (n *Node) betterSecond(now time.Duration, other *neighbour) bool {
-	return (other.toll() < n.second.toll() || other.slowness() < n.second.slowness()) && n.secondCost(now, other) < n.secondCost(now, n.second)
-}
-
-// secondCost favours a neighbour that will not stall together with the upstream, but above all one that spares the link between regions.
-func (n *Node) secondCost(now time.Duration, other *neighbour) time.Duration {
-	return n.offer(now, other) + other.toll() + min(n.overlap(other), sharedPenalty)
-}
-
-func (n *Node) overlap(other *neighbour) (cost time.Duration) {
-	for _, id := range other.status.Path {
-		if slices.Contains(n.path, id) {
-			cost += sharedPenalty
-		}
-	}
-	return cost
-}
-
-// askSecond is ask for a stream beside the upstream's, in place of the second's.
-func (n *Node) askSecond(now time.Duration, other *neighbour, urgent bool, reason string) {
-	n.ask(now, other, urgent, reason)
-	n.watch.forSecond = true
 }

@@ -82,12 +82,12 @@ func (n *Node) chooseUpstream(now time.Duration) {
 	}
 	if n.upstream == nil {
 		if best := n.bestOffer(now, true, false); best != nil {
-			n.ask(now, best, true, "no upstream")
+			n.ask(now, best, inNeed, "no upstream")
 		}
 		return
 	}
 	if next := n.nextInTurn(now); next != nil && now >= n.watch.since {
-		n.ask(now, next, true, "the last one has had its turn, and this node is still behind")
+		n.ask(now, next, inNeed, "the last one has had its turn, and this node is still behind")
 		return
 	}
 	if n.watchCrossing(now); n.sharesCrossing(now) {
@@ -95,7 +95,7 @@ func (n *Node) chooseUpstream(now time.Duration) {
 	}
 	if best := n.sounderNeighbour(now); best != nil {
 		n.upstream.candidate.faulted = now
-		n.askSecond(now, best, true, "no parent has word from a current validator")
+		n.ask(now, best, inNeed|forSecond, "no parent has word from a current validator")
 		return
 	}
 	if n.late(now) {
@@ -115,7 +115,7 @@ func (n *Node) chooseUpstream(now time.Duration) {
 		if best := n.bestOffer(now, true, mustBeAhead); best != nil {
 			n.upstream.candidate.faulted = now
 			n.drop(now, n.upstream, faultRest, fault)
-			n.ask(now, best, true, "the last one "+fault)
+			n.ask(now, best, inNeed, "the last one "+fault)
 		}
 		return
 	}
@@ -127,13 +127,13 @@ func (n *Node) chooseUpstream(now time.Duration) {
 func (n *Node) replaceLate(now time.Duration, other *neighbour) {
 	if other.status.Head.Seq > n.progress.Head.Seq+SnapshotGain { // It will send a snapshot, which only the upstream may.
 		n.upstream.candidate.faulted = now
-		n.ask(now, other, true, "the upstream is late, and this node is far behind")
+		n.ask(now, other, inNeed, "the upstream is late, and this node is far behind")
 		return
 	}
 	if n.second != nil {
 		n.second.candidate.faulted = now
 	}
-	n.askSecond(now, other, true, "the upstream is late")
+	n.ask(now, other, inNeed|forSecond, "the upstream is late")
 }
 
 // sounderNeighbour returns a sound neighbour, if the parents keep up without being current. Otherwise it returns nil. A validator with a slow disk does that.
@@ -204,10 +204,13 @@ func (n *Node) improve(now time.Duration) {
 		if up.late > displacedBy {
 			up.candidate.faulted = now
 		}
-		if best == n.second {
+		switch {
+		case best == n.second:
 			n.swap(now)
-		} else {
-			n.ask(now, best, up.status.Slow, "it is nearer")
+		case up.status.Slow:
+			n.ask(now, best, inNeed, "the upstream says that it is slow")
+		default:
+			n.ask(now, best, 0, "it is nearer")
 		}
 	}
 }
@@ -224,14 +227,14 @@ func (n *Node) prefers(now time.Duration, other *neighbour) bool {
 		// It could as well move to us, and both moves would make a loop. A node with a second parent can risk that to break a tie.
 		return false
 	default:
-		return other.sound(now) && n.worthMoving(n.offer(now, other))
+		return other.sound(now) && n.upstream.worthLeaving(n.offer(now, other))
 	}
 }
 
-// worthMoving reports whether a path of this cost would be clearly better than the upstream's.
-func (n *Node) worthMoving(offer time.Duration) bool {
-	cost := n.upstream.delay() + n.upstream.toll() + n.upstream.slowness()
-	if n.upstream.status.Room >= Crowded {
+// worthLeaving reports whether a path of this cost would be clearly better than this upstream's.
+func (n *neighbour) worthLeaving(offer time.Duration) bool {
+	cost := n.delay() + n.toll() + n.slowness()
+	if n.status.Room >= Crowded {
 		cost += reservePenalty
 	}
 	return offer+moveMargin+cost/16 <= cost
@@ -240,7 +243,10 @@ func (n *Node) worthMoving(offer time.Duration) bool {
 // bestOffer returns the best neighbour that would take us and has something to give, or nil.
 func (n *Node) bestOffer(now time.Duration, urgent, mustBeAhead bool) (best *neighbour) {
 	for _, other := range n.neighbours {
-		if !n.wouldTake(now, other, urgent) || !other.ahead() && (mustBeAhead || !other.sound(now)) && !n.leadsTheWay(now, other) {
+		if n.Follows(other.link) || !other.wouldTake(now, n.id, urgent) {
+			continue
+		}
+		if !other.ahead() && (mustBeAhead || !other.sound(now)) && !n.leadsTheWay(now, other) {
 			continue
 		}
 		if best == nil || cmp.Or(n.turns.taken(other)-n.turns.taken(best), cmp.Compare(n.offer(now, other), n.offer(now, best))) < 0 {
@@ -248,12 +254,6 @@ func (n *Node) bestOffer(now time.Duration, urgent, mustBeAhead bool) (best *nei
 		}
 	}
 	return best
-}
-
-// wouldTake reports whether the neighbour could become a parent.
-func (n *Node) wouldTake(now time.Duration, other *neighbour, urgent bool) bool {
-	return !n.Follows(other.link) && other.measured() && !other.silent(now) && !other.leadsThrough(n.id) &&
-		other.status.Room.admits(urgent) && now-other.refused >= refusalRest
 }
 
 // offer returns what following the neighbour would cost.
@@ -277,8 +277,18 @@ func (n *Node) offer(now time.Duration, other *neighbour) time.Duration {
 	return cost + other.status.Room.penalty()
 }
 
-func (n *Node) ask(now time.Duration, other *neighbour, urgent bool, reason string) {
-	n.asked, n.watch.asked, n.watch.forSecond = other, now, false
+// A request says why a neighbour is asked for its stream. The zero value is for a better upstream.
+type request uint8
+
+const (
+	// inNeed may take a place in reserve.
+	inNeed request = 1 << iota
+	// forSecond is for a stream beside the upstream's, in place of the second's.
+	forSecond
+)
+
+func (n *Node) ask(now time.Duration, other *neighbour, why request, reason string) {
+	n.asked, n.watch.asked, n.watch.forSecond = other, now, why&forSecond != 0
 	n.watch.roundTrip = min(other.best.roundTrip, maxRoundTrip)
-	n.actions = append(n.actions, Action{Verb: Follow, Link: other.link, URL: other.candidate.url, Urgent: urgent, Reason: reason})
+	n.actions = append(n.actions, Action{Verb: Follow, Link: other.link, URL: other.candidate.url, Urgent: why&inNeed != 0, Reason: reason})
 }
