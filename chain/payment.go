@@ -7,7 +7,8 @@ type Payment struct {
 	Chain Hash
 	Lane  Validator
 	// hint is no part of the payment: see [Batch.VerifyPayments].
-	hint wide.Hint
+	hint  wide.Hint
+	roots *wide.Roots
 	// Nonce only has to be unique for this payer and lane until the expiry.
 	Nonce uint64
 	Purchase
@@ -61,9 +62,9 @@ func (p *Payment) AddTo(batch *Batch) {
 	}
 	switch scheme := p.Scheme(); {
 	case scheme == &ed25519Scheme:
-		batch.Add(p.Key, p.Digest(), p.Signature)
+		batch.addSend(p)
 	case scheme.endorsed:
-		batch.Add(p.Key, p.Digest(), p.Signature)
+		batch.addSend(p)
 		p.addEndorsementTo(batch)
 	case scheme.Slow:
 		batch.addVerdict(scheme.verify(*p))
