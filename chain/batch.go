@@ -12,9 +12,6 @@ import (
 // A Batch checks many signatures at once, for a fraction of the cost. The zero value is empty.
 type Batch struct {
 	signatures []wide.Signed
-	// rooted are Ed25519's that have hints, which are in roots.
-	rooted []wide.Signed
-	roots  []wide.Roots
 	// These are P-256's.
 	hinted, unhinted p256List
 	items            []batchItem
@@ -23,8 +20,8 @@ type Batch struct {
 }
 
 type batchItem struct {
-	end, rootedEnd int
-	spoiled        bool
+	end     int
+	spoiled bool
 }
 
 // Add puts one signature in the batch.
@@ -32,34 +29,23 @@ func (b *Batch) Add(key PublicKey, digest Hash, signature Signature) {
 	b.signatures = append(b.signatures, wide.Signed{Key: key, Digest: digest, Signature: signature})
 }
 
-// addSend adds the signature that a payment has in itself.
-func (b *Batch) addSend(p *Payment) {
-	if p.roots == nil {
-		b.Add(p.Key, p.Digest(), p.Signature)
-	} else {
-		b.rooted, b.roots = append(b.rooted, wide.Signed{Key: p.Key, Digest: p.Digest(), Signature: p.Signature}), append(b.roots, *p.roots)
-	}
-}
-
 // addVerdict counts a signature that gains nothing from a batch, and was checked alone.
 func (b *Batch) addVerdict(good bool) { b.spoiled = b.spoiled || !good }
 
 // EndItem makes one item of the signatures added since the last call. VerifyItems judges each item by itself.
 func (b *Batch) EndItem() {
-	b.items, b.spoiled = append(b.items, batchItem{len(b.signatures), len(b.rooted), b.spoiled}), false
+	b.items, b.spoiled = append(b.items, batchItem{len(b.signatures), b.spoiled}), false
 }
 
 // Len returns the number of signatures added.
-func (b *Batch) Len() int {
-	return len(b.signatures) + len(b.rooted) + len(b.hinted.items) + len(b.unhinted.items)
-}
+func (b *Batch) Len() int { return len(b.signatures) + len(b.hinted.items) + len(b.unhinted.items) }
 
 // Verify reports whether all the signatures are good, and empties the batch.
 func (b *Batch) Verify() bool {
 	defer b.reset()
 	b.EndItem()
 	b.checkP256()
-	return !slices.ContainsFunc(b.items, func(item batchItem) bool { return item.spoiled }) && allGood(append(b.rooted, b.signatures...), b.roots)
+	return !slices.ContainsFunc(b.items, func(item batchItem) bool { return item.spoiled }) && allGood(b.signatures)
 }
 
 // VerifyItems reports for each item whether all its signatures are good, and empties the batch.
@@ -72,21 +58,18 @@ func (b *Batch) VerifyItems() []bool {
 func (b *Batch) verdicts() []bool {
 	b.checkP256()
 	var verdicts []bool
-	rooted := len(b.rooted)
-	if b.rooted = append(b.rooted, b.signatures...); !allGood(b.rooted, b.roots) {
-		verdicts = whichAreGood(b.rooted)
+	if !allGood(b.signatures) {
+		verdicts = whichAreGood(b.signatures)
 	}
-	good, last := make([]bool, len(b.items)), batchItem{}
+	good, start := make([]bool, len(b.items)), 0
 	for i, item := range b.items {
-		good[i] = !item.spoiled && (verdicts == nil ||
-			!slices.Contains(verdicts[last.rootedEnd:item.rootedEnd], false) && !slices.Contains(verdicts[rooted+last.end:rooted+item.end], false))
-		last = item
+		good[i], start = !item.spoiled && (verdicts == nil || !slices.Contains(verdicts[start:item.end], false)), item.end
 	}
 	return good
 }
 
 func (b *Batch) reset() {
-	*b = Batch{signatures: b.signatures[:0], rooted: b.rooted[:0], roots: b.roots[:0], hinted: b.hinted.emptied(), unhinted: b.unhinted.emptied(), items: b.items[:0]}
+	*b = Batch{signatures: b.signatures[:0], hinted: b.hinted.emptied(), unhinted: b.unhinted.emptied(), items: b.items[:0]}
 }
 
 var (
@@ -95,7 +78,7 @@ var (
 )
 
 // allGood uses the method that is cheapest for so many signatures on this processor.
-func allGood(all []wide.Signed, roots []wide.Roots) bool {
+func allGood(all []wide.Signed) bool {
 	if len(all) <= 1 {
 		return len(all) == 0 || isGood(&all[0])
 	}
@@ -107,7 +90,7 @@ func allGood(all []wide.Signed, roots []wide.Roots) bool {
 	if verdicts := [8]bool{}; len(all) <= len(verdicts) {
 		return !slices.Contains(verifier.Each(verdicts[:0], all), false)
 	}
-	return verifier.AllHinted(all, roots)
+	return verifier.All(all)
 }
 
 func allGoodByLibrary(all []wide.Signed) bool {

@@ -1,10 +1,6 @@
 package chain
 
-import (
-	"cmp"
-
-	"kestrel/chain/internal/wide"
-)
+import "kestrel/chain/internal/wide"
 
 // A hint is a by-product of checking a P-256 signature, which makes every later check a third as dear.
 // A lane's owner finds the hints, and sends them after its sub-block. They are in no id, and are neither signed nor stored.
@@ -24,43 +20,7 @@ func (b *Batch) VerifyPayments(payments []*Payment) []bool {
 		hinted[i] = *payments[item]
 		hinted[i].hint, payments[item] = b.unhinted.signatures[i].Hint, &hinted[i]
 	}
-	findRoots(payments)
 	return good
-}
-
-func findRoots(payments []*Payment) {
-	if !wide.Verifies {
-		return
-	}
-	signed, hinted := make([]wide.Signed, len(payments)), make([]Payment, len(payments))
-	for i, p := range payments {
-		signed[i].Key, signed[i].Signature = p.Key, p.Signature
-	}
-	verifier := wideVerifiers.Get().(*wide.Verifier)
-	defer wideVerifiers.Put(verifier)
-	roots := verifier.FindRoots(make([]wide.Roots, 0, len(payments)), signed)
-	for i, p := range payments {
-		hinted[i] = *p
-		hinted[i].roots, payments[i] = &roots[i], &hinted[i]
-	}
-}
-
-// AppendRoots appends a hint of 32 bytes for each payment's Ed25519 signature, if the first has one.
-func (s *SubBlock) AppendRoots(b []byte) []byte {
-	for i := 0; i < len(s.Payments) && s.Payments[0].roots != nil; i++ {
-		b = append(b, cmp.Or(s.Payments[i].roots, new(wide.Roots))[:]...)
-	}
-	return b
-}
-
-// readRoots reads those, if they are there. They come last, and other hints are too short to pass for them.
-func (s *SubBlock) readRoots(d *Decoder) {
-	if at := len(d.rest) - len(s.Payments)*len(wide.Roots{}); at >= 0 {
-		for i := range s.Payments {
-			s.Payments[i].roots = (*wide.Roots)(d.rest[at+i*len(wide.Roots{}):])
-		}
-		d.rest = d.rest[:at]
-	}
 }
 
 func (p *Payment) takesHint() bool { return p.Scheme().endorsed }
@@ -81,7 +41,7 @@ func (s *SubBlock) AppendHints(b []byte) []byte {
 
 // ReadHints reads what AppendHints wrote, which must be the last thing that the decoder has.
 func (s *SubBlock) ReadHints(d *Decoder) {
-	if s.readRoots(d); !d.More() {
+	if !d.More() {
 		return
 	}
 	for i := range s.Payments {

@@ -124,9 +124,6 @@ func FuzzHints(f *testing.F) {
 	f.Add([]byte{3})
 	f.Fuzz(func(t *testing.T, hints []byte) {
 		got, err := readHinted(slices.Concat(sub.Encoded(), hints))
-		if len(hints) >= 15*32 {
-			hints = hints[:len(hints)-15*32]
-		}
 		if wellFormed := len(hints) == 0 || len(hints) == 10 && slices.Max(hints) <= 2; wellFormed != (err == nil) {
 			t.Fatalf("%x gives %v", hints, err)
 		}
@@ -148,8 +145,8 @@ func BenchmarkSchemes(b *testing.B) {
 			payments = append(payments, all[i])
 		}
 		sub, _ := cutByOwner(payments)
-		for _, message := range [][]byte{sub.Encoded(), sub.AppendHints(sub.Append(nil)), sub.AppendRoots(sub.AppendHints(sub.Append(nil)))} {
-			b.Run(fmt.Sprint(name, "/hint_bytes=", (len(message)-len(sub.Encoded()))/len(payments)), func(b *testing.B) {
+		for _, message := range [][]byte{sub.Encoded(), sub.AppendHints(sub.Append(nil))} {
+			b.Run(fmt.Sprint(name, "/hints=", len(message) > len(sub.Encoded())), func(b *testing.B) {
 				var batch Batch
 				for b.Loop() {
 					if must(readHinted(message)).AddTo(&batch, sampleSendKey.Public()); !batch.Verify() {

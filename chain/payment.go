@@ -7,8 +7,7 @@ type Payment struct {
 	Chain Hash
 	Lane  Validator
 	// hint is no part of the payment: see [Batch.VerifyPayments].
-	hint  wide.Hint
-	roots *wide.Roots
+	hint wide.Hint
 	// Nonce only has to be unique for this payer and lane until the expiry.
 	Nonce uint64
 	Purchase
@@ -62,9 +61,9 @@ func (p *Payment) AddTo(batch *Batch) {
 	}
 	switch scheme := p.Scheme(); {
 	case scheme == &ed25519Scheme:
-		batch.addSend(p)
+		batch.Add(p.Key, p.Digest(), p.Signature)
 	case scheme.endorsed:
-		batch.addSend(p)
+		batch.Add(p.Key, p.Digest(), p.Signature)
 		p.addEndorsementTo(batch)
 	case scheme.Slow:
 		batch.addVerdict(scheme.verify(*p))

@@ -145,7 +145,7 @@ func (x *exchange) request(needs []spread.Need, last uint64, proposing bool) {
 func (x *exchange) push(sub *chain.SubBlock, roles []spread.Role, budget spread.Budget) (detour time.Duration) {
 	plain := encodeStamped(sub.Encoded(), x.Now)
 	if x.Network.Protocol.Rules().KnowsHints {
-		plain = sub.AppendRoots(sub.AppendHints(plain))
+		plain = sub.AppendHints(plain)
 	}
 	for _, route := range x.router.Routes(x.Now, roles, budget) {
 		message := plain

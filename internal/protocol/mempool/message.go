@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/protocol/lane"
 	"kestrel/internal/protocol/spread"
 	"kestrel/internal/protocol/wire"
 )
@@ -23,7 +24,7 @@ func (s *Stamp) Read(d *chain.Decoder) { s.sentAt = wire.ReadMicros(d) }
 func EncodeSubBlock(sub *chain.SubBlock) []byte { return encodeStamped(sub.Append(nil), 0) }
 
 func encodeStamped(sub []byte, sentAt time.Duration) []byte {
-	b := append(make([]byte, 0, 16+len(sub)+len(sub)/4), wire.KindSubBlock)
+	b := append(make([]byte, 0, 16+len(sub)+lane.LargestCut), wire.KindSubBlock)
 	return append(wire.AppendVarints(b, wire.Micros(sentAt)), sub...)
 }
 
