@@ -35,6 +35,8 @@ type parcel struct {
 type undecoded struct {
 	header  chain.Header
 	encoded []byte
+	// runs is nil if it came whole.
+	runs    [][]byte
 	arrived time.Time
 }
 
@@ -102,6 +104,10 @@ func (c *decodings) decode(next *undecoded, r frameDecoder) (frame, error) {
 	defer slot.Unlock()
 	if slot.frame.Frame != nil && slot.frame.Header == next.header {
 		return slot.frame, nil
+	}
+	if next.runs != nil { // Most of those have been read already, and the replica knows which.
+		inRuns, err := replica.InRuns(&next.header, next.runs)
+		return frame{Decoded: inRuns, arrived: next.arrived}, err
 	}
 	decoded, err := decodeFrame(next.encoded, r)
 	if decoded.arrived = next.arrived; err == nil && !decoded.Postponed() { // Otherwise nothing shows yet that the receipts are the header's.

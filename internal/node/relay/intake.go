@@ -94,6 +94,9 @@ func (f *Follower) apply(from *uplink, message any) error {
 			f.config.Trace(monitor.Received, from.lane, message.Header.Seq, time.Since(message.arrived))
 		}
 		return f.takeFrame(message)
+	case beginning:
+		f.config.Replica.ExecuteAhead(message.parent, message.slot, message.runs)
+		return nil
 	case *chain.Certificate:
 		return f.chooser.Certificate(message)
 	case *chunk:
@@ -107,10 +110,12 @@ func (f *Follower) apply(from *uplink, message any) error {
 // takeFrame passes a new partial block on before it executes it, so that the executions down a path of the tree overlap.
 // The followers check the outcomes for themselves, as we are about to, before they show any.
 func (f *Follower) takeFrame(message frame) error {
-	f.chooser.PassOn = func(replica.Decoded) {
+	f.chooser.PassOn = func(complete replica.Decoded) {
 		// Only now is it certain that our followers can decode the message, and that its receipts are true.
-		f.server.frames.message(&message.Header, func() []byte { return message.encoded })
-		f.server.passOn(&message)
+		if message.encoded != nil {
+			f.server.frames.message(&message.Header, message.encode)
+		}
+		f.server.passOn(&frame{Decoded: complete, encoded: message.encoded})
 		runtime.Gosched() // on one thread, the pumps would otherwise wait for the execution after all
 	}
 	err := f.chooser.Frame(message.Decoded)

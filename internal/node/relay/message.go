@@ -10,6 +10,7 @@ import (
 	"kestrel/internal/node/transit"
 	"kestrel/internal/protocol/fork"
 	"kestrel/internal/protocol/tree"
+	"kestrel/internal/state/receiptblock"
 	"kestrel/internal/state/replica"
 )
 
@@ -92,12 +93,20 @@ const (
 // A grant answers a follow.
 type grant bool
 
-// A frame keeps its encoding, to be passed on as it came.
+// A frame keeps its encoding, to be passed on as it came. One that came in runs has none.
 type frame struct {
 	replica.Decoded
 	encoded []byte
 	// arrived is when all of it had come.
 	arrived time.Time
+}
+
+// encode returns the message with a whole frame that is complete.
+func (f *frame) encode() []byte {
+	if f.encoded != nil {
+		return f.encoded
+	}
+	return receiptblock.AppendJoined(f.Header.Append([]byte{kindFrame}), f.Runs())
 }
 
 // A chunk is a piece of a snapshot.

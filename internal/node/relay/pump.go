@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -10,6 +11,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/protocol/tree"
+	"kestrel/internal/state/receiptblock"
 	"kestrel/internal/state/replica"
 )
 
@@ -39,6 +41,8 @@ type pump struct {
 	certified uint64
 	// ahead is the hash of a partial block that was sent before the feed had it.
 	ahead chain.Hash
+	// begun is what was sent of one before it had a header.
+	begun beginning
 	// snapshot is the seq of the last one that was sent.
 	snapshot uint64
 
@@ -50,7 +54,7 @@ func (p *pump) run(ctx context.Context) error {
 	heartbeat := time.NewTimer(tree.Heartbeat)
 	defer heartbeat.Stop()
 	for {
-		changed := p.server.config.Replica.Changed()
+		changed, further := p.server.config.Replica.Changed(), p.server.config.Replica.Ahead.Latest().Superseded()
 		if err := p.drain(ctx); err != nil {
 			return err
 		}
@@ -58,9 +62,13 @@ func (p *pump) run(ctx context.Context) error {
 		if p.cursor == nil && p.server.outlook.Load() != nil {
 			changed = nil // a read node's news comes by nudge
 		}
+		if p.cursor == nil {
+			further = nil
+		}
 		heartbeat.Reset(tree.Heartbeat - time.Since(p.toldAt))
 		select {
 		case <-changed:
+		case <-further:
 		case <-p.wake:
 		case <-heartbeat.C:
 		case <-ctx.Done():
@@ -88,7 +96,7 @@ func (p *pump) drain(ctx context.Context) error {
 		}
 		step, ok := p.server.config.Replica.Feed.Next(*p.cursor)
 		if !ok {
-			return p.sendAhead()
+			return cmp.Or(p.sendRuns(), p.sendAhead())
 		}
 		if p.awaitsRestart(&step) {
 			return nil
@@ -115,9 +123,11 @@ func (p *pump) sendAhead() error {
 	if next == nil || next.Header.Hash == p.ahead || !p.cursor.Precedes(&next.Header) {
 		return nil
 	}
+	if next.Runs() == nil && p.begun.isOn(next.Header.Parent) {
+		return nil // It came whole, and the follower has its beginning. The feed will have it in runs.
+	}
 	p.ahead = next.Header.Hash
-	p.sendFrame(&next.Header, next.encoded)
-	return p.sent("partial", next.encoded)
+	return p.sendLive(&next.Header, next.Runs, next.encode)
 }
 
 func (p *pump) takeOrder(ctx context.Context) error {
@@ -171,9 +181,7 @@ func (p *pump) sendPartial(ctx context.Context, frame *chain.Frame) error {
 		p.giveWay(tree.SlowestPace)
 	}
 	if header.Seq+liveWindow > head {
-		message := p.server.frames.message(header, encode)
-		p.sendFrame(header, message)
-		return p.sent("partial", message)
+		return p.sendLive(header, func() []receiptblock.Run { return p.server.config.Replica.Runs(frame) }, encode)
 	}
 	message := encode()
 	if err := p.spendAllowance(ctx, len(message)*backfillWeight); err != nil {

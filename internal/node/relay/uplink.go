@@ -94,6 +94,7 @@ type downstream struct {
 	// The rest belongs to take.
 	lastHeader chain.Header
 	lastFrame  uint64
+	begun      beginning
 	losses     lossWatch
 	gains      gainWatch
 	striped    bool
@@ -166,8 +167,10 @@ func (d *downstream) queue(ctx context.Context, in chan<- event, message any) {
 // its own link, and nothing waits in the Follower's queue that could be larger than a true partial block.
 func (d *downstream) take(ctx context.Context, data []byte) (err error) {
 	switch data[0] {
-	case kindFrame:
+	case kindFrame, kindRest:
 		return d.takeFrame(ctx, data)
+	case kindRuns:
+		return d.takeRuns(ctx, data)
 	case kindCertificate, kindChunk:
 		if !d.followed.Load() {
 			return nil // An honest node may have sent it before it heard from us.
@@ -199,6 +202,12 @@ func (d *downstream) takeFrame(ctx context.Context, data []byte) error {
 	if header.Read(decoder); decoder.Failed() {
 		return rejected{decoder.Finish()}
 	}
+	var runs [][]byte
+	if data[0] == kindRest {
+		if runs = d.begun.readRest(decoder, header); decoder.Finish() != nil {
+			return rejected{decoder.Finish()}
+		}
+	}
 	wanted := header.Seq > r.Tips().Locked.Seq
 	if !d.followed.Load() || !wanted && header.Seq <= d.lastFrame {
 		return nil
@@ -211,7 +220,7 @@ func (d *downstream) takeFrame(ctx context.Context, data []byte) error {
 	d.lastFrame = header.Seq
 	d.post(ctx, arrived(tipOf(header)))
 	if wanted {
-		d.inbox.put(ctx, &undecoded{header: *header, encoded: data, arrived: time.Now()}, len(data))
+		d.inbox.put(ctx, &undecoded{header: *header, encoded: data, runs: runs, arrived: time.Now()}, len(data))
 	}
 	d.watchForLoss(ctx, d.gains.catchingUp(header.Seq))
 	return d.watchForGain()

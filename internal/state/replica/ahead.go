@@ -13,8 +13,8 @@ import (
 // A node passes on the receipts that it has executed ahead, in runs, and its followers execute them too. Nobody has signed them.
 // So they are only a cache: once the header comes, its root says whether they are the beginning of its partial block.
 const (
-	// MostRunsAhead is how many runs may come before their header.
-	MostRunsAhead = chain.ProposedPayments / runLength
+	// MostRuns is how many a partial block can have, and MostRunsAhead how many may come before its header.
+	MostRuns, MostRunsAhead = chain.MaxPartialPayments / runLength, chain.ProposedPayments / runLength
 	// A neighbour can invent receipts, and blame a proposer. So a node executes ahead at most twice what partial
 	// blocks have lately held, or leastStreamed. After work that was in vain, it does none for streamPause of them.
 	leastStreamed, streamPause = 8 * shareLength, 10
