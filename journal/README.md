@@ -50,6 +50,7 @@ Bugs have [a journal of their own](bugs/README.md).
 | [failures-that-look-like-load](failures-that-look-like-load.md) | Muted, slowed and returning validators made lanes say `overloaded`. |
 | [lying-validators](lying-validators.md) | What one liar could do to the first core, and what it still can. |
 | [vector-verifier](vector-verifier.md) | Signatures and hashes in AVX-512: a sixth of the cost, how that code is checked, and why forgeries stay cheap. |
+| [p256-in-vectors](p256-in-vectors.md) | Cards are checked in batches, with a hint that needs no trust. The bounds of that arithmetic, and why hints for Ed25519 lost. |
 | [performance-before-0.2](performance-before-0.2.md) | Earlier builds' targets and runs. |
 | [early-runs-of-0.2](early-runs-of-0.2.md) | Forty and ten validators on separate hosts, and one machine, while 0.2 was built. |
 | [networks-before-0.2](networks-before-0.2.md) | Earlier builds with packet loss and thin links. |
