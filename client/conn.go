@@ -88,7 +88,7 @@ func DialWithToken(ctx context.Context, url string, config *tls.Config, token st
 
 // DialWith is Dial with the TLS, Token and DialContext of a Config.
 func DialWith(ctx context.Context, url string, config Config) (*Conn, error) {
-	return reading(dial(ctx, url, config, compact.Subprotocol, socket.TextOnly, compact.EventsSubprotocol, versionSubprotocol))
+	return reading(dial(ctx, url, config, compact.Subprotocol, socket.TextOnly, compact.EventsSubprotocol, compact.DeflateSubprotocol, versionSubprotocol))
 }
 
 // DialJSON is DialWith for a connection whose sends and events stay in JSON, to compare the encodings or to read the traffic.
@@ -289,6 +289,10 @@ func (c *Conn) read() {
 	handle := func(message []byte, binary bool) {
 		if !binary {
 			err = c.dispatch(message)
+		} else if compact.IsDeflated(message) {
+			if message, err = compact.Inflate(message); err == nil {
+				err = c.dispatch(message)
+			}
 		} else if text, receipts, isEvent := compact.SplitEvent(message); isEvent {
 			err = c.dispatchEvent(text, receipts)
 		} else {

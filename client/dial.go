@@ -126,7 +126,8 @@ func (p *pool) dial(ctx context.Context, node int) (*link, error) {
 func (p *pool) greet(ctx context.Context, node int, ahead *chain.Payment, putOff func()) (*link, error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*p.config.Patience) // for up to four round trips
 	defer cancel()
-	began, subprotocols := uptime(), []string{compact.Subprotocol, socket.TextOnly, compact.EventsSubprotocol, versionSubprotocol, api.GreetingSubprotocol}
+	began := uptime()
+	subprotocols := []string{compact.Subprotocol, socket.TextOnly, compact.EventsSubprotocol, compact.DeflateSubprotocol, versionSubprotocol, api.GreetingSubprotocol}
 	if ahead != nil {
 		subprotocols = append(subprotocols, api.SendSubprotocol+hex.EncodeToString(ahead.Append(nil)))
 	}

@@ -20,13 +20,13 @@ func (p *pursuit) orHedge(ctx context.Context, stage retry.Stage, began time.Dur
 	if !hedging || p.tooLate {
 		return await(ctx)
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	hedged := make(chan bool, 1)
 	overdue := time.AfterFunc(began+limit-uptime(), func() {
 		moved := p.Hedge(stage, uptime())
 		if hedged <- moved; moved {
-			cancel()
+			cancel(errHedged)
 		}
 	})
 	if err := await(ctx); overdue.Stop() || !<-hedged {

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -54,6 +55,13 @@ type rewritingConn struct {
 func (c rewritingConn) Read(b []byte) (int, error) {
 	n, err := c.Conn.Read(b)
 	return copy(b, c.Replace(string(b[:n]))), err
+}
+
+func (c rewritingConn) Write(b []byte) (int, error) { return c.Conn.Write(withoutCompression(b)) }
+
+// withoutCompression takes that offer out of a handshake, so that a test can read the answers.
+func withoutCompression(b []byte) []byte {
+	return bytes.Replace(b, []byte("kestrel.deflate"), []byte("kestrel.nothing"), 1)
 }
 
 func TestAPayoutDoesNotBelieveANodeThatGivesNoProofAtAll(t *testing.T) {
@@ -133,7 +141,7 @@ func (c fragileConn) Write(b []byte) (int, error) {
 	if c.broken.Load() {
 		return 0, net.ErrClosed
 	}
-	return c.Conn.Write(b)
+	return c.Conn.Write(withoutCompression(b))
 }
 
 func TestARowThatAnotherRunHasJustPaidIsNotMissedAtANodeThatLags(t *testing.T) {

@@ -211,8 +211,11 @@ func (p *pool) send(ctx context.Context, l *link, payment *chain.Payment, queued
 	var answer *api.Payment
 	answered, replied := p.dropAfterSilence(l, 0, api.MethodSend), make(chan error, 1)
 	report := clienttrace.Send(ctx, l.node, payment)
+	sentAt := uptime()
 	l.Send(payment.ID, payment.Append(nil), func(result *api.Payment, err error) {
-		answered()
+		if answered(); err == nil && errors.Is(context.Cause(ctx), errHedged) {
+			p.advisor.AcceptedLate(l.node, uptime()-sentAt, uptime())
+		}
 		report(result, err)
 		answer = result
 		replied <- err

@@ -70,6 +70,12 @@ func beginAhead(conn *Conn, payment *chain.Payment) *sendAhead {
 	return s
 }
 
+// reliesOn reports whether to wait for a send that went ahead. If the first node lost the race, the last lane has probably failed
+// with it. A second send through the winner's own lane then saves the wait for a hedge, unless it would cost a prompt.
+func (p *pursuit) reliesOn(ahead *sendAhead, l *link) bool {
+	return l.node == 0 || ahead.payment.Lane == p.nodes.laneOf(l, 0) || mayPrompt(p.key) || p.nodes.config.NoHedging
+}
+
 // takeOver treats a send that went ahead as the pursuit's first.
 func (p *pursuit) takeOver(ctx context.Context, l *link, ahead *sendAhead) error {
 	return p.awaitAcceptance(ctx, l, ahead.payment.Lane, func(ctx context.Context) (*api.Payment, error) {

@@ -14,6 +14,7 @@ import (
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/lab/rpctest"
 	"kestrel/internal/node/rpc"
+	"kestrel/internal/retry"
 )
 
 func (f *fixture) pinned() client.Config {
@@ -61,6 +62,29 @@ func TestATapGetsPastALaneThatHasFailedSinceItsLastUse(t *testing.T) {
 			equal(t, f.has(cafe), 7)
 		})
 	}
+}
+
+func TestATapWhoseValidatorHasFrozenLosesOnlyItsHeadStart(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := start(t, 2)
+		f.Run()
+		request, config := f.sell(client.Sale{Amount: 7}), f.pinned()
+		cord := rpctest.NewCord(f.ctx, f.net, f.Nodes[0].URL)
+		cord.Cut()
+		config.URLs[0] = cord.URL
+		f.Nodes[1].SetLane(1)
+		f.Nodes[1].Intercept(func(p *chain.Payment, r reply) {
+			if p.Lane != 0 {
+				f.Accept(p, r)
+			}
+		})
+		began := time.Now()
+		_, err := client.Tap(f.ctx, config, f.AccountKeys[0], request, 0, client.PayOptions{Level: chain.Provisional})
+		must(t, err)
+		if took := time.Since(began); took > retry.HeadStart+chain.PartialInterval {
+			t.Errorf("it took %v", took)
+		}
+	})
 }
 
 // A firstWordConn loses all that is written after the request to connect.

@@ -188,7 +188,7 @@ func (t *till) step(ctx context.Context) (receipt Receipt, err error) {
 	question := api.RequestParams{
 		Request: t.request, Wait: level, TimeoutMS: int(hold.Milliseconds()), Proof: true, Declines: t.declined != nil, AfterDecline: t.lastDecline,
 	}
-	t.Node, err = t.nodes.watches[t.Node].during(ctx, func(ctx context.Context) (err error) {
+	t.Node, err = t.nodes.watches[t.Node].during(ctx, 0, func(ctx context.Context) (err error) {
 		receipt, err = t.race(ctx, question)
 		return err
 	})

@@ -49,13 +49,18 @@ func (w *watch) join(move func(better int)) (leave func()) {
 }
 
 // during runs a wait at the node. If the node is left meanwhile, it cuts that short, and returns the better one with errMoved.
-func (w *watch) during(ctx context.Context, await func(context.Context) error) (node int, _ error) {
+// The node is not watched for as long as such a wait usually takes.
+func (w *watch) during(ctx context.Context, usual time.Duration, await func(context.Context) error) (node int, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	node = w.node
-	leave := w.join(func(better int) { node = better; cancel() })
+	joined := make(chan func(), 1)
+	overdue := time.AfterFunc(usual, func() { joined <- w.join(func(better int) { node = better; cancel() }) })
 	err := await(ctx)
-	if leave(); err == nil || node == w.node {
+	if !overdue.Stop() {
+		(<-joined)()
+	}
+	if err == nil || node == w.node {
 		return w.node, err
 	}
 	return node, errMoved

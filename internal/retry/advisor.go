@@ -12,6 +12,8 @@ import (
 	"math"
 	"sync"
 	"time"
+
+	"kestrel/chain"
 )
 
 // DefaultPatience is how long a node may keep silent before a client gives up its connection.
@@ -56,6 +58,8 @@ type Advisor struct {
 	// Until these times, each node counts as having just accepted a payment, and as having just been sent a hedge.
 	aliveUntil, triedUntil []time.Duration
 	acceptance, receipt    estimate
+	// overdue is the latest acceptance that came after the client had hedged.
+	overdue lateAcceptance
 	// spent is the part of the budget that was in use at spentAt.
 	spent               float64
 	spentAt, quietUntil time.Duration
@@ -245,6 +249,27 @@ func (a *Advisor) hedgeTarget(except int, now time.Duration) int {
 	return untried
 }
 
+type lateAcceptance struct {
+	node     int
+	wait, at time.Duration
+}
+
+// AcceptedLate notes an acceptance that came after its purchase had moved on. If two nodes have just given one, the delay is on the
+// client's own way. Hedges would only add to it, so the limits rise at once, and do not wait for the estimates.
+func (a *Advisor) AcceptedLate(node int, wait, now time.Duration) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if wait > DefaultPatience || wait <= a.acceptance.floor { // The first is a node that was frozen.
+		return
+	}
+	if last := a.overdue; last.wait > 0 && last.node != node && now-last.at < time.Second {
+		shared := min(wait, last.wait)
+		a.acceptance.raise(shared)
+		a.receipt.raise(shared + chain.PartialInterval)
+	}
+	a.overdue = lateAcceptance{node, wait, now}
+}
+
 // UsualLimit returns the wait for a stage beyond which it is unusually slow.
 func (a *Advisor) UsualLimit(stage Stage) time.Duration {
 	a.mu.Lock()
@@ -313,6 +338,13 @@ func newEstimate(mean, deviation, floor time.Duration) estimate {
 
 // limit returns the wait beyond which something is unusually slow.
 func (e *estimate) limit() time.Duration { return max(time.Duration(e.mean+4*e.deviation), e.floor) }
+
+// raise takes a wait for the usual one, if that is longer. It then counts as a first guess, so that it is soon corrected.
+func (e *estimate) raise(wait time.Duration) {
+	if wait > e.limit() {
+		e.mean, e.deviation, e.weight = float64(wait), float64(wait/4), guessWeight
+	}
+}
 
 func (e *estimate) fading(now time.Duration) float64 {
 	return math.Exp(-float64(max(now-e.updated, 0)) / float64(memory))

@@ -55,6 +55,8 @@ type Lookout struct {
 	head                    uint64
 	heardAt, lookAt, homeAt time.Duration
 	openedAt                time.Duration
+	// openedHead is how far the node had got at openedAt, and homeSeq how far the nearest had when it last answered in this visit.
+	openedHead, homeSeq uint64
 	// pacedUntil is the start of the visit, plus the time that the chain took to make the partial blocks shown since.
 	pacedUntil time.Duration
 	// slip is the time that late events have lost since it last caused a look, and slowUntil ends the spell that the latest look began.
@@ -86,6 +88,7 @@ func (l *Lookout) Opened(node int, head uint64, now time.Duration) {
 	l.node, l.head, l.heardAt, l.pacedUntil = node, head, now, now
 	l.openedAt, l.lookAt, l.fruitful = now, now+l.Stretch(firstLook), false
 	l.planLookHome(now)
+	l.openedHead, l.homeSeq = head, 0
 	l.Standby.opened(node, head, now)
 	l.leaving, l.lags, l.slip, l.slowUntil, l.halt = false, false, 0, 0, halt{}
 }
@@ -197,7 +200,7 @@ func (l *Lookout) Prefers(node int, asOf api.AsOf, now time.Duration) bool {
 	case l.Stays(now):
 		return false
 	case asOf.Stale:
-		if node != 0 || !l.losesGround(asOf.Seq, now) {
+		if node != 0 || !l.starvesHome(asOf.Seq, now) && !l.losesGround(asOf.Seq, now) {
 			return false
 		}
 		l.stayUntil = now + longestStay
@@ -243,6 +246,15 @@ func (l *Lookout) outpacedBy(node int, seq uint64, now time.Duration) {
 // The last tells a thin link from a nearest node that is cut off, and so has nothing more to show.
 func (l *Lookout) losesGround(home uint64, now time.Duration) bool {
 	return l.furthest > 0 && max(home, l.head) >= l.furthest+lagLimit && l.pacedUntil < now && home > l.furthest
+}
+
+// starvesHome reports whether a subscriber that has just left its nearest node, which is at the seq home, is not catching up, while that still advances.
+// Its own events may then be what keeps that node from ever overtaking it.
+func (l *Lookout) starvesHome(home uint64, now time.Duration) bool {
+	advances, visit := l.homeSeq > 0 && home > l.homeSeq, now-l.openedAt
+	l.homeSeq = home
+	lags := l.openedHead+uint64(visit/chain.PartialInterval) >= l.furthest+lagLimit && l.pacedUntil < now
+	return advances && lags && visit < slowSpell && home+worryingLag > l.furthest
 }
 
 // Stays reports whether the subscriber keeps to its node although that is stale: it has lost ground elsewhere, or the whole chain has just stood still.

@@ -11,6 +11,10 @@ const (
 	HeadStart = 100 * time.Millisecond
 	// WakingHeadStart is the same for an idle client's first question. A till and then a wallet may each lose it in one sale.
 	WakingHeadStart = HeadStart / 2
+	// UsualFinality is how long a wait for a receipt to become final goes on before its node is watched.
+	UsualFinality = time.Second
+	// FinalityHold is how long a node is asked to hold that wait, so that one question is enough.
+	FinalityHold = 1500 * time.Millisecond
 	// SaleSilence is how long a node may show no progress during a sale before it is asked for its status.
 	SaleSilence = 250 * time.Millisecond
 	// quietSilence is the same while the client knows of no sale. A quiet subscription's heartbeats come sooner, so a node that is well is not asked.

@@ -58,6 +58,8 @@ type call struct {
 	loggedIn bool
 	// permit is set for a limited viewer's subscription, and says whether it may go on.
 	permit func() *api.Error
+	// bulky says that its response is worth compressing.
+	bulky bool
 }
 
 type request struct {
@@ -380,7 +382,11 @@ func (c *call) finish(response []byte) {
 		c.compact.respond(c.number, response)
 		return
 	}
-	c.deliver(response)
+	if c.bulky && c.session.takesDeflated(response) {
+		c.session.sendDeflated(response)
+	} else {
+		c.deliver(response)
+	}
 	if c.answered != nil {
 		c.answered()
 	}

@@ -97,6 +97,7 @@ func (c *call) ask(q question) *api.Error {
 
 // tell is reply for a finding.
 func (c *call) tell(found *finding) {
+	c.bulky = isWorthDeflating(&found.Payment)
 	c.finish(append(encode.Payment(c.opening("result"), found.Payment), '}'))
 }
 

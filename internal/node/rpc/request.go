@@ -73,7 +73,7 @@ func (r *requestCall) answerOrWait(ctx context.Context) *api.Error {
 	case answer.Proof != nil:
 		r.charge(proofCost)
 	}
-	answer.Cursor = ""
+	answer.Cursor, r.bulky = "", isWorthDeflating(&answer)
 	return r.reply(&answer)
 }
 

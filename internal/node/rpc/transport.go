@@ -131,6 +131,8 @@ type session struct {
 	subscriber *stream.Subscriber
 	compact    compactSends
 	version    clientVersion
+	// deflates says that the client takes compressed responses.
+	deflates bool
 }
 
 // awaitRoom keeps the node from reading more from a client that does not read its answers. It reports whether to go on.
@@ -161,6 +163,7 @@ func (s *server) serveSocket(w http.ResponseWriter, r *http.Request) {
 		opened.WatchReading()
 	}
 	session.subscriber.Compact = opened.Binary() && strings.Contains(offered, compact.EventsSubprotocol)
+	session.deflates = strings.Contains(offered, compact.DeflateSubprotocol)
 	greeting := api.GreetingOf(offered)
 	viewer := s.guard.viewerOf(r)
 	// Returning frees the request, and the deep stack that parsed it.

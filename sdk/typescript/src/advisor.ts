@@ -3,6 +3,7 @@
 
 import type { AsOf } from "./api.js";
 import { LEAST_PAUSE_MS } from "./pause.js";
+import { PARTIAL_MS } from "./standby.js";
 
 /** Something that a payer waits for. The waits for an acceptance and for a receipt both count from the send. */
 export type Stage = "connection" | "acceptance" | "receipt";
@@ -25,6 +26,8 @@ const FIRST_PROBE_MS = 1000;
 const LAST_PROBE_MS = 32_000;
 /** A node that calls itself slow is passed over for so long, unless all others are worse. */
 const SLOW_FOR_MS = 5000;
+/** An acceptance that takes longer is from a node that was frozen. */
+const FROZEN_MS = 1500;
 /** The age at which a wait counts 1/e as much as a new one. */
 const MEMORY_MS = 5000;
 /** A client that pays rarely still remembers so many waits. A first guess counts as GUESS_WEIGHT. */
@@ -41,7 +44,7 @@ class Estimate {
   constructor(
     private mean: number,
     private deviation: number,
-    private readonly floor: number,
+    readonly floor: number,
   ) {}
 
   /** The wait beyond which something is unusually slow. */
@@ -61,6 +64,11 @@ class Estimate {
     this.#weight = Math.max(this.#weight * fading, Math.min(this.#weight, LEAST_WEIGHT)) + 1;
     this.mean += off / this.#weight;
     this.deviation += (Math.abs(off) - this.deviation) / this.#weight;
+  }
+
+  /** Takes a wait for the usual one, if that is longer. It then counts as a first guess, so that it is soon corrected. */
+  raise(wait: number): void {
+    if (wait > this.limit) [this.mean, this.deviation, this.#weight] = [wait, wait / 4, GUESS_WEIGHT];
   }
 
   #fading(now: number): number {
@@ -105,6 +113,8 @@ export class Advisor {
   /** When each may next be tried although it is shut. */
   readonly #turnAt: number[] = [];
   readonly #waits: Record<"acceptance" | "receipt", Estimate>;
+  /** The latest acceptance that came after the client had hedged. */
+  #overdue: { node: number; wait: number; at: number } | undefined;
   /** The part of the budget that was in use at #spentAt. */
   #spent = 0;
   #spentAt = 0;
@@ -244,6 +254,20 @@ export class Advisor {
     this.#aliveUntil[node] = now + this.usualLimit("acceptance");
     const suspicion = this.#suspicions.get(node);
     if (suspicion) suspicion.shutUntil = 0;
+  }
+
+  /**
+   * Notes an acceptance that came after its purchase had moved on. If two nodes have just given one, the delay is on the
+   * client's own way. Hedges would only add to it, so the limits rise at once, and do not wait for the estimates.
+   */
+  acceptedLate(node: number, wait: number, now: number): void {
+    const [last, { acceptance, receipt }] = [this.#overdue, this.#waits];
+    if (wait > FROZEN_MS || wait <= acceptance.floor) return;
+    if (last && last.node !== node && now - last.at < 1000) {
+      acceptance.raise(Math.min(wait, last.wait));
+      receipt.raise(Math.min(wait, last.wait) + PARTIAL_MS);
+    }
+    this.#overdue = { node, wait, at: now };
   }
 
   usualLimit(stage: Stage): number {

@@ -3,6 +3,7 @@ import WebSocket from "#websocket";
 import type { ErrorObject, Hex, NodeEvent, Payment } from "./api.js";
 import { Backlog } from "./backlog.js";
 import { ConnectionError, MalformedError, RpcError } from "./errors.js";
+import { canInflate, inflate } from "./inflate.js";
 import { LATEST_PROTOCOL } from "./network.js";
 import { throttle } from "./throttle.js";
 import { malformedUrl, redact } from "./url.js";
@@ -95,6 +96,7 @@ export class Connection {
     this.#turn = turns.get(this.url) ?? 0;
     // A browser can set no other header.
     const notes = greets ? [`kestrel.protocol.${LATEST_PROTOCOL}`, "kestrel.greeting"] : [];
+    if (greets && canInflate) notes.push("kestrel.deflate");
     if (token !== undefined) notes.push(`kestrel.token.${token}`);
     if (payment) notes.push(`kestrel.send.${payment}`);
     const subprotocols = notes.length === 0 ? [] : ["kestrel.json", ...notes];
@@ -121,6 +123,7 @@ export class Connection {
       } as const;
       this.close(new RpcError({ code: OVERLOADED, message: `${this.url} answers ${statusCode}`, data }));
     });
+    this.#socket.binaryType = "arraybuffer";
     this.#socket.onopen = () => this.#waiters.get("open")?.resolve(undefined);
     this.#socket.onmessage = ({ data }) => this.#receive(data);
     // Browsers give no message.
@@ -211,10 +214,13 @@ export class Connection {
     this.#messageBegan = undefined;
     if (this.failure) return;
     if (this.#early) return void this.#early.push(data);
+    const route = (text: string) => this.#route(JSON.parse(text), text.length);
+    const drop = () => this.#drop("the node does not speak JSON-RPC");
+    if (data instanceof ArrayBuffer) return void inflate(data).then(route).catch(drop);
     try {
-      this.#route(JSON.parse(data as string), (data as string).length);
+      route(data as string);
     } catch {
-      this.#drop("the node does not speak JSON-RPC");
+      drop();
     }
   }
 

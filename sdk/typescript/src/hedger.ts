@@ -19,6 +19,8 @@ export class Hedger {
   #left: number;
   #sentAt: number | undefined;
   #executed = false;
+  /** How long after the latest send its node claimed a receipt, if it has. */
+  #wordAfter: number | undefined;
 
   constructor(
     private readonly tour: Tour,
@@ -38,7 +40,16 @@ export class Hedger {
   }
 
   sent(): void {
-    this.#sentAt = performance.now();
+    [this.#sentAt, this.#wordAfter] = [performance.now(), undefined];
+  }
+
+  /** Whether a claim of a receipt would put off a hedge. It does so once for each send. */
+  get takesWord(): boolean {
+    return this.#wordAfter === undefined;
+  }
+
+  claimed(): void {
+    this.#wordAfter = performance.now() - this.#sentAt!;
   }
 
   accepted(): void {
@@ -61,7 +72,7 @@ export class Hedger {
     this.#executed = true;
     const [{ advisor }, now] = [this.tour.nodes, performance.now()];
     advisor.earn();
-    if (!this.resent) advisor.served(this.tour.node, now - this.#sentAt, now);
+    if (!this.resent) advisor.served(this.tour.node, this.#wordAfter ?? now - this.#sentAt, now);
   }
 
   /**
@@ -75,7 +86,7 @@ export class Hedger {
   /** Settles as the promise does, unless that takes unusually long and the budget allows a hedge. Then it throws Hedged. */
   async wait<T>(stage: Stage, promise: Promise<T>): Promise<T> {
     if (!this.active) return promise;
-    const leftMs = this.#leftMs(stage);
+    const [leftMs, from, sentAt] = [this.#leftMs(stage), this.tour.node, this.#sentAt!];
     let timer: ReturnType<typeof setTimeout> | undefined;
     const { onUnanswered } = this.tour.nodes.advisor;
     let leave = (_: number) => {};
@@ -89,6 +100,10 @@ export class Hedger {
     });
     try {
       return await Promise.race([promise, overdue]);
+    } catch (failure) {
+      const noteLate = () => this.tour.nodes.advisor.acceptedLate(from, performance.now() - sentAt, performance.now());
+      if (stage === "acceptance" && failure instanceof Hedged) promise.then(noteLate, () => {});
+      throw failure;
     } finally {
       clearTimeout(timer);
       onUnanswered.delete(leave);

@@ -54,6 +54,9 @@ export class Lookout {
   #better: number | undefined;
   #lags = false;
   #openedAt = 0;
+  /** How far the node had got then, and how far the nearest had when it last answered in this visit. */
+  #openedHead = 0;
+  #homeSeq = 0;
   /** How long the latest rest lasts, and when it ends. */
   #restMs = 0;
   #restUntil = 0;
@@ -73,7 +76,7 @@ export class Lookout {
   opened(node: number, head: number, now: number): void {
     [this.#node, this.#head, this.#heardAt, this.#pacedUntil] = [node, head, now, now];
     this.#lookAt = now + this.stretch(FIRST_LOOK_MS);
-    this.#openedAt = now;
+    [this.#openedAt, this.#openedHead, this.#homeSeq] = [now, head, 0];
     this.standby.opened(node, head, now);
     this.#homeAt = node === 0 ? Infinity : this.#nextLookHome(now);
     [this.#fruitful, this.#better, this.#lags] = [false, undefined, false];
@@ -167,7 +170,7 @@ export class Lookout {
     this.#others.unanswered = 0;
     if (this.stays(now)) return false;
     if (stale) {
-      if (node !== 0 || !this.#losesGround(seq, now)) return false;
+      if (node !== 0 || !(this.#starvesHome(seq, now) || this.#losesGround(seq, now))) return false;
       this.#stayUntil = now + LONGEST_STAY_MS;
       return true;
     }
@@ -214,6 +217,18 @@ export class Lookout {
   #losesGround(home: number, now: number): boolean {
     const behind = this.#furthest > 0 && Math.max(home, this.#head) >= this.#furthest + LAG_LIMIT;
     return behind && this.#pacedUntil < now && home > this.#furthest;
+  }
+
+  /**
+   * Whether a subscriber that has just left its nearest node, which is at the seq `home`, is not catching up, while that
+   * still advances. Its own events may then be what keeps that node from ever overtaking it.
+   */
+  #starvesHome(home: number, now: number): boolean {
+    const [advances, visitMs] = [this.#homeSeq > 0 && home > this.#homeSeq, now - this.#openedAt];
+    this.#homeSeq = home;
+    const lags =
+      this.#openedHead + Math.floor(visitMs / PARTIAL_MS) >= this.#furthest + LAG_LIMIT && this.#pacedUntil < now;
+    return advances && lags && visitMs < SLOW_SPELL_MS && home + WORRYING_LAG > this.#furthest;
   }
 
   #mayBeInShortHalt(now: number): boolean {

@@ -21,7 +21,7 @@ import { LEVELS, rank } from "./level.js";
 import type { Network } from "./network.js";
 import type { Link } from "./nodes.js";
 import { verifyReceipt } from "./proof.js";
-import { SLOT_MS, hasEvidence, signPaymentAsync } from "./purchase.js";
+import { SLOT_MS, hasEvidence, mayPrompt, signPaymentAsync } from "./purchase.js";
 import { Unconfirmed } from "./quorum.js";
 import { belowSeals, checkSeals, sealFailure, sealReceipt } from "./seal.js";
 import type { Signer } from "./signer.js";
@@ -29,9 +29,13 @@ import { Tour } from "./tour.js";
 import { isTransferId } from "./transfer.js";
 import { decide } from "./verdict.js";
 import { abortable, sleep, within } from "./wait.js";
+import { Moved } from "./watch.js";
 
-/** How long a node is asked to hold a question. A paused one is only noticed afterwards. */
+/** How long a node is asked to hold a question about a purchase without a receipt. A paused one is only noticed afterwards. */
 const HOLD_MS = 500;
+/** The same for a receipt's way to a higher level, so that one question is enough. The node is watched once that is overdue. */
+const FINALITY_HOLD_MS = 1500;
+const USUAL_FINALITY_MS = 1000;
 
 /** What a payer has, and a shop that only waits has not. */
 export interface Wallet {
@@ -236,13 +240,8 @@ export class Pursuit {
     }
     const turnToAsk = this.wallet && queue.turn("ask");
     if (turnToAsk) await this.#hedger.excuse(turnToAsk);
-    // While a hedge is possible it asks for the lowest level, since any receipt rules that out.
     const denial = refusal instanceof DeniedError ? refusal : undefined;
-    const answer = await (
-      this.#sent && this.#hedger.active
-        ? this.#hedger.wait("receipt", this.#ask(link, "provisional"))
-        : this.#ask(link, level)
-    ).catch((failure) => Promise.reject(denial ?? failure));
+    const answer = await this.#awaitAnswer(link, level).catch((failure) => Promise.reject(denial ?? failure));
     if (denial && !answer.receipt) throw denial;
     if (answer.id !== this.id) throw new KestrelError("the node answered about another purchase");
     if (this.#shown && revokes(answer, this.#shown)) {
@@ -271,14 +270,30 @@ export class Pursuit {
     return (this.#hedger.hedges > 0 && saysLater(failure)) || (refused && this.#lifeMs < 0);
   }
 
-  async #ask(link: Link, wait: Level): Promise<Payment> {
+  /**
+   * Asks about the purchase, and fetches one proof if all goes well. After a send it first waits for any receipt, since that rules
+   * out a hedge. If the caller wants more, the node's word does for that, once, and the proof comes with one wait for the level.
+   */
+  async #awaitAnswer(link: Link, level: Level): Promise<Payment> {
+    if (!this.#executed && (!this.#sent || this.#shown)) return this.#ask(link, level);
+    if (!this.#executed) {
+      const onWord = level !== "provisional" && this.#hedger.takesWord && !this.wallet?.unproven;
+      const answer = await this.#hedger.wait("receipt", this.#ask(link, "provisional", { proof: !onWord }));
+      if (!onWord || !answer.receipt) return answer;
+      this.#hedger.claimed();
+    }
+    return this.tour.nodes.watches[link.node]!.after(USUAL_FINALITY_MS, this.#ask(link, level, { rising: true }));
+  }
+
+  async #ask(link: Link, wait: Level, { proof = true, rising = false } = {}): Promise<Payment> {
     const { tour } = this;
     // If no node is current, waiting at them, in place of pausing between laps, brings a revocation sooner.
     const touring = this.#shown !== undefined && tour.laps > 0;
-    const graceMs = this.#staleGraceMs;
+    const graceMs = rising ? 0 : this.#staleGraceMs;
     const while_stale = graceMs > 0 || touring || undefined;
     const holdMs = this.#denials.running && !this.#executed ? 1 : HOLD_MS;
-    const timeout_ms = Math.ceil(Math.min(graceMs || holdMs, touring ? HOLD_MS / tour.nodes.count : HOLD_MS));
+    const longestMs = touring ? HOLD_MS / tour.nodes.count : rising ? FINALITY_HOLD_MS : HOLD_MS;
+    const timeout_ms = Math.ceil(rising ? longestMs : Math.min(graceMs || holdMs, longestMs));
     const about = { id: this.id, last_slot: this.#sent?.last_slot, cursor: this.#shown?.cursor };
     const began = performance.now();
     const answer = await tour.call<Payment>(
@@ -289,7 +304,7 @@ export class Pursuit {
         wait,
         timeout_ms,
         while_stale,
-        proof: !this.wallet?.unproven,
+        proof: proof && !this.wallet?.unproven,
         ignore_parents: link.network.genesis.parent && true,
       },
       timeout_ms,
@@ -298,11 +313,15 @@ export class Pursuit {
     return answer;
   }
 
-  async #send(link: Link, { key, purchase }: Wallet): Promise<void> {
+  async #send(link: Link, { key, purchase, hedge }: Wallet): Promise<void> {
     const [{ backlog, sentAhead }, { ahead }] = [link.connection, this.tour.nodes];
     if (sentAhead && ahead?.id === this.id) {
       link.connection.sentAhead = undefined;
-      return this.#awaitAcceptance(link, ahead.lane, purchase, () => abortable(sentAhead, this.tour.signal));
+      // If the first node lost the race, the last lane has probably failed with it. A second send through
+      // the winner's own lane then saves the wait for a hedge, unless it would cost a prompt.
+      const doubts = link.node > 0 && ahead.lane !== link.lane && hedge && !Array.isArray(key) && !mayPrompt(key);
+      if (!doubts)
+        return this.#awaitAcceptance(link, ahead.lane, purchase, () => abortable(sentAhead, this.tour.signal));
     }
     const room = this.tour.takeTurn() ? backlog.room(performance.now()) : "shut";
     if (room !== "free") throw new NoRoom(room);
@@ -422,6 +441,7 @@ export class Pursuit {
       throw failure;
     if (failure instanceof UnprovenError || (failure instanceof NotSealedError && this.tour.signal?.aborted))
       throw new UndecidedError(this.id, failure, this.#refusal);
+    if (failure instanceof Moved) return void (this.tour.node = failure.node); // The next node is only asked.
     const node = this.tour.node;
     try {
       if (isDenial(failure)) {

@@ -2,6 +2,7 @@ import type { Advisor } from "./advisor.js";
 import type { Hex, Receipt, Status } from "./api.js";
 import { RpcError } from "./errors.js";
 import { SLOT_MS } from "./purchase.js";
+import { settlesWithin } from "./wait.js";
 import { WAKING_HEAD_START_MS, Watchdog } from "./watchdog.js";
 
 /** How long a sale stays open after its receipt was shown, for the lock and finality. */
@@ -40,6 +41,11 @@ export class Watch {
   /** How long the node may take over the time before another is asked. */
   get headStartMs(): number {
     return WAKING_HEAD_START_MS + this.roundTripMs;
+  }
+
+  /** Is `during`, but does not watch the node for as long as such a wait usually takes. */
+  async after<T>(usualMs: number, waiting: Promise<T>): Promise<T> {
+    return (await settlesWithin(waiting, usualMs)) ? waiting : this.during(waiting);
   }
 
   /** Settles as a wait at the node does, unless the node stands still while another is ahead. Then it throws Moved. */
