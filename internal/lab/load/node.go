@@ -77,6 +77,8 @@ type health struct {
 	// overloadedAt is when it last refused a payment as overloaded.
 	overloadedAt atomic.Pointer[time.Time]
 	questions    atomic.Int32
+	// latestShown is the last partial block that its witness had.
+	latestShown atomic.Pointer[arrival]
 	// The node's stream has been current from currentSince, and was last so at currentAt. Nil means that it is not.
 	currentSince, currentAt atomic.Pointer[time.Time]
 }

@@ -32,6 +32,8 @@ type purchase struct {
 	// askAt is the earliest time for the next question about it.
 	askAt time.Duration
 	asks  int
+	// asking is the node that has its latest question, until that is answered.
+	asking *node
 	// If hasAlarm is set, the first sweep from alarmAt on looks at it.
 	hasAlarm bool
 	alarmAt  time.Duration

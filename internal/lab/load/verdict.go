@@ -7,13 +7,17 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/lab/history"
+	"kestrel/internal/retry"
 )
 
 const (
-	// A question waits at the node for its verdict, so that the verdict is timed when it
-	// comes and not at the next poll. It waits briefly, in case that node is the wrong one.
-	questionWait     = 250 * time.Millisecond
-	questionPatience = 2 * questionWait
+	// A question waits at the node for its verdict, so that the verdict is timed when it comes. A purchase
+	// has one open at a time, unless that node has answered nothing for questionPatience: it may be the wrong one.
+	questionPatience = 500 * time.Millisecond
+	// questionPause is the least time between two questions about a purchase.
+	questionPause = 150 * time.Millisecond
+	// A late node counts as advancing for stayingAfter a partial block. Another must be muchFurther, in partial blocks, to take its questions.
+	stayingAfter, muchFurther = 3 * time.Second, 20
 	// mostQuestions is how many may be unanswered at one node, however old they are.
 	// A look-up on a node's disk is costly, and a flood of them keeps a node from ever catching up.
 	mostQuestions = 128
@@ -25,29 +29,58 @@ func (l *Load) inquire(p *purchase, now, expiry time.Duration) func() {
 	if now < max(due, p.askAt) {
 		return nil
 	}
-	// Read nodes and validators take turns, in case either kind cannot say.
-	source := choose(p.shop.sources, func(n *node) bool { return n.hasRoom() && n.streaming() })
-	if source == nil || p.asks%2 == 1 {
-		source = cmp.Or(choose(l.lanesFrom[p.Entry], func(n *node) bool { return n.hasRoom() && n.usable() }), source)
+	if p.asking != nil && !p.asking.silentFor(questionPatience) {
+		p.askAt = now + questionPatience
+		return nil
 	}
+	question := api.PaymentParams{ID: p.id, LastSlot: lastSlot, Wait: chain.Final, TimeoutMS: int(retry.FinalityHold.Milliseconds())}
+	source, whileStale := l.whomToAsk(p)
+	question.WhileStale = whileStale
 	if source == nil {
 		return nil
 	}
 	p.asks++
-	p.askAt = now + questionPatience
+	p.askAt, p.asking = now+questionPatience, source
 	source.questions.Add(1)
-	question := api.PaymentParams{ID: p.id, LastSlot: lastSlot, Wait: chain.Final, TimeoutMS: int(questionWait.Milliseconds())}
 	return func() {
 		l.askPayment(source, question, func(answer *api.Payment, err error) {
 			source.questions.Add(-1)
 			l.change(p, func(answered time.Duration) {
-				p.askAt = max(answered, now+questionWait/2) + sweepInterval
+				if p.asking == source {
+					p.askAt, p.asking = max(answered, now+questionPause), nil
+				}
 				if err == nil {
 					p.learn(answer, lastSlot, answered, &l.tally)
 				}
 			})
 		})
 	}
+}
+
+// whomToAsk returns the node for a question about a purchase, or nil if none has room.
+//
+// A site's own node keeps the questions although it is late, if it advances and the shop has found none that is much further.
+// The site's link is then full. Answers from afar would take it from that node's stream, and the node would stay stale for good.
+func (l *Load) whomToAsk(p *purchase) (_ *node, whileStale bool) {
+	if p.shop.dependsOnLateHome() {
+		return choose([][]*node{{p.shop.home}}, (*node).hasRoom), true
+	}
+	// Read nodes and validators take turns, in case either kind cannot say.
+	source := choose(p.shop.sources, func(n *node) bool { return n.hasRoom() && n.streaming() })
+	if source == nil || p.asks%2 == 1 {
+		source = cmp.Or(choose(l.lanesFrom[p.Entry], func(n *node) bool { return n.hasRoom() && n.usable() }), source)
+	}
+	return source, false
+}
+
+func (s *shop) dependsOnLateHome() bool {
+	shown := s.latestShown.Load()
+	if shown == nil {
+		return false
+	}
+	own := s.home.latestShown.Load()
+	return own != nil && time.Since(own.at) < stayingAfter && (own.event.Stale || s.behind()) &&
+		shown.event.Position.Seq < own.event.Position.Seq+muchFurther
 }
 
 // nextVerdict returns when the next verdict on a purchase is due, and the last slot to ask about.

@@ -39,7 +39,7 @@ func (v *verdictStream) run(ctx context.Context) {
 }
 
 func hasReached(ctx context.Context, n *node, seq uint64) bool {
-	ctx, cancel := context.WithTimeout(ctx, questionWait)
+	ctx, cancel := context.WithTimeout(ctx, questionPatience/2)
 	defer cancel()
 	var status api.Status
 	_, err := n.call(ctx, api.MethodStatus, nil, &status)

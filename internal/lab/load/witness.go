@@ -46,6 +46,7 @@ func (w *witness) handle(event *api.Event, arrived time.Time) {
 	if event.Type == api.EventPartial {
 		w.noteGap(now)
 		w.node.noteCurrent(arrived)
+		w.node.latestShown.Store(&arrival{event: event, at: arrived})
 	}
 	if event.Stale {
 		w.node.currentSince.Store(nil)

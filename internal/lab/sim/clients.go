@@ -86,6 +86,8 @@ type purchase struct {
 	// lastSlot is that of the awaited send's acceptance, or 0.
 	lastSlot chain.Slot
 
+	// executedIn is the latest partial block that is known to hold it, if any.
+	executedIn *partial
 	// paidIn is the partial block in which the shop saw it at paidAt, or nil.
 	paidIn *partial
 	paidAt time.Duration
@@ -209,11 +211,14 @@ func (p *purchase) send() {
 		}
 	}
 	p.sends++
-	number := p.sends
+	number, node, sentAt := p.sends, p.Node, w.now
 	p.awaited, p.sentAt, p.lastSlot = number, w.now, 0
 	connected := p.wallet.gateways[p.Node].submit(p, func(lastSlot chain.Slot, refusal *api.Error) {
 		switch {
 		case p.awaited != number:
+			if refusal == nil {
+				p.wallet.advisor.AcceptedLate(node, w.now-sentAt, w.now)
+			}
 		case refusal == nil:
 			p.note("accepted")
 			p.lastSlot = lastSlot
@@ -304,7 +309,7 @@ func (c *clients) purchasesIn(in *partial) [][]*purchase {
 		for _, s := range b.sends {
 			if fromCrowd(s.Payment) && in.Slot <= s.Expiry.LastSlot() {
 				p := c.purchases[binary.BigEndian.Uint64(s.Salt[:])]
-				byShop[p.shop.index] = append(byShop[p.shop.index], p)
+				p.executedIn, byShop[p.shop.index] = in, append(byShop[p.shop.index], p)
 			}
 		}
 	}
@@ -331,7 +336,14 @@ func (l *line) submit(p *purchase, reply func(chain.Slot, *api.Error)) bool {
 			if refusal == nil || refusal.Code != api.CodeExpired {
 				w.service.answered(owner, shopper, refusal)
 			}
-			conn.send(l.to.host, answerBytes, func() {
+			slow := refusal == nil && owner.view.Slow
+			conn.send(l.to.host, p.sizeOfAnswer(l.to), func() {
+				if refusal == nil && p.fetchesProof() {
+					l.fetchProof()
+				}
+				if slow {
+					p.wallet.advisor.Slow(slices.Index(p.wallet.gateways, gateway(l)), w.now)
+				}
 				if l.backlog.Answered(number, w.now); refusal != nil {
 					c.refusals[refusal.Code]++
 				}

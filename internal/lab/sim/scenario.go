@@ -46,6 +46,8 @@ type Scenario struct {
 	Capacity float64
 	// execution does the same for hostExecution.
 	execution float64
+	// GoClientPercent is the share of the purchases whose wallets fetch a proof, as in a benchmark.
+	GoClientPercent int
 }
 
 // A scenarioRun is the part of a world that only a Scenario has.
