@@ -72,4 +72,3 @@ func (p *pursuit) ask(ctx context.Context, l *link, question api.PaymentParams) 
 	report(answer, err)
 	return answer, err
 }
-

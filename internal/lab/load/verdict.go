@@ -17,7 +17,7 @@ const (
 	// questionPause is the least time between two questions about a purchase.
 	questionPause = 150 * time.Millisecond
 	// A late node counts as advancing for stayingAfter a partial block. Another must be muchFurther, in partial blocks, to take its questions.
-	stayingAfter, muchFurther = 3 * time.Second, 20
+	stayingAfter, muchFurther = time.Second, 20
 	// mostQuestions is how many may be unanswered at one node, however old they are.
 	// A look-up on a node's disk is costly, and a flood of them keeps a node from ever catching up.
 	mostQuestions = 128
@@ -60,9 +60,10 @@ func (l *Load) inquire(p *purchase, now, expiry time.Duration) func() {
 // whomToAsk returns the node for a question about a purchase, or nil if none has room.
 //
 // A site's own node keeps the questions although it is late, if it advances and the shop has found none that is much further.
+// So it does while the shop is behind and the wallets' acceptances are slow too.
 // The site's link is then full. Answers from afar would take it from that node's stream, and the node would stay stale for good.
 func (l *Load) whomToAsk(p *purchase) (_ *node, whileStale bool) {
-	if p.shop.dependsOnLateHome() {
+	if p.shop.dependsOnLateHome() || l.wallets != nil && p.shop.behind() && l.wallets[p.Entry].advisor.UsualLimit(retry.Acceptance) > questionPatience {
 		return choose([][]*node{{p.shop.home}}, (*node).hasRoom), true
 	}
 	// Read nodes and validators take turns, in case either kind cannot say.
