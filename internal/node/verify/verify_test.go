@@ -63,6 +63,13 @@ func TestItCatchesWhatEveryValidatorSigned(t *testing.T) {
 	}
 }
 
+func TestItCatchesFalseSlices(t *testing.T) {
+	network := chaintest.NewNetworkIn(chain.LatestProtocol, 3, 2, 1000)
+	node := grow(network, network.NewNode(replica.Options{}), func(w *chain.Whole) { w.Extension[0]++ })
+	summary, err := Replica(t.Context(), network.Genesis, node.Reader, Range{})
+	expectFalse(t, summary, err, "false slices")
+}
+
 func TestItCatchesWhatASourceChanges(t *testing.T) {
 	network := chaintest.NewNetwork(3, 2, 1000)
 	node := grow(network, network.NewNode(replica.Options{}), nil)

@@ -63,7 +63,7 @@ func (l *liar) draft(subs ...*chain.SubBlock) *chain.Whole {
 		whole.Refs, whole.Marks[sub.Lane] = append(whole.Refs, sub.Ref()), sub.Mark
 	}
 	executed := l.Replica.Execute(l.Replica.Head(), 0, whole.Slot, whole.Unexecuted())
-	whole.Ancestors = executed.Header.Ancestors
+	whole.Ancestors, whole.Extension = executed.Header.Ancestors, executed.Header.Extension
 	l.commitTo(whole, executed.Receipts)
 	return whole
 }
@@ -185,6 +185,7 @@ var falsePartials = map[string]func(*liar) *chain.Whole{
 	"false marks":       edited(func(w *chain.Whole) { w.Marks[0].Epoch = 1 << 60 }),
 	"too few marks":     edited(func(w *chain.Whole) { w.Marks = w.Marks[:1] }),
 	"false state root":  edited(func(w *chain.Whole) { w.StateBlock, w.StateRoot = w.StateBlock+1, chain.Hash{1} }),
+	"false slices":      edited(func(w *chain.Whole) { w.Extension[0]++ }),
 	"false ancestors":   edited(func(w *chain.Whole) { w.Ancestors[0]++ }),
 	"state root edited": edited(func(w *chain.Whole) { w.StateRoot = chain.Hash{1} }),
 	"false parent":      edited(func(w *chain.Whole) { w.Parent = chain.Hash{1} }),
