@@ -72,7 +72,7 @@ func BenchmarkFinish(b *testing.B) {
 	for i := 0; b.Loop(); i++ {
 		b.StopTimer()
 		commitment, receipts := country().Begin(), frames[i%len(frames)].Receipts
-		commitment.Add(receipts, parallel.For)
+		commitment.Add(receipts[:len(receipts)/512*512], parallel.For)
 		b.StartTimer()
 		commitment.Finish(1, receipts, parallel.For)
 	}

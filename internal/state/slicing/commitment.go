@@ -21,13 +21,13 @@ var idleListings = sync.Pool{New: func() any { return new(listing) }}
 // Begin returns the commitment of the next partial block. It may be dropped unfinished.
 func (d *Directory) Begin() *Commitment {
 	l := idleListings.Get().(*listing)
-	l.shares, l.hasSigner, l.ids, l.signers = l.shares[:0], l.hasSigner[:0], l.ids[:0], l.signers[:0]
+	l.reset()
 	return &Commitment{d, l}
 }
 
 // Add takes all the receipts that have executed so far. Those that it was given before must not have changed.
 func (c *Commitment) Add(receipts []chain.Receipt, each SideBySide) {
-	c.listing.add(c.before, receipts[:len(receipts)/shareLength*shareLength], each)
+	c.listing.add(c.before, receipts, each)
 }
 
 // Finish takes all the receipts, and returns the header's extension and the directory after it. The commitment must not be used again.
@@ -37,16 +37,15 @@ func (c *Commitment) Finish(seq uint64, receipts []chain.Receipt, each SideBySid
 		return (&roots{homes: c.before.homes.root()}).extension(), c.before
 	}
 	l := c.listing
-	moves := l.finish(c.before, receipts, each)
-	subtrees := make([]chain.Hash, l.leafShares())
+	subtrees := make([]chain.Hash, l.complete(c.before, receipts, each))
 	each(1+len(subtrees), func(i int) {
 		if i == 0 {
-			next = c.before.after(seq, moves, each)
+			next = c.before.after(seq, l.moves, each)
 		} else {
 			subtrees[i-1] = chain.Fold(l.hashShare(i - 1))
 		}
 	})
-	return (&roots{slices: slicesRoot(len(l.slices), chain.Fold(subtrees)), homes: next.homes.root()}).extension(), next
+	return (&roots{slices: slicesRoot(len(l.lists), chain.Fold(subtrees)), homes: next.homes.root()}).extension(), next
 }
 
 func (c *Commitment) release() {
@@ -87,13 +86,14 @@ func (c *Cut) list(d *Directory, each SideBySide) []Move {
 	commitment := d.Begin()
 	defer commitment.release()
 	l := commitment.listing
-	moves := l.finish(d, c.Receipts, each)
-	each(l.leafShares(), func(i int) { l.hashShare(i) })
-	tree, places := chain.NewTree(slices.Clone(l.leaves)), slices.Clone(l.places)
-	c.leaves, c.leafCount, c.sliceTree = make([]leaf, len(l.slices)), len(l.slices), unpruned(tree)
-	for i := range c.leaves {
-		c.leaves[i] = leaf{uint32(i), l.slices[i], *l.next(i), l.digests[i], places[l.starts[i]:l.starts[i+1]]}
+	each(l.complete(d, c.Receipts, each), func(i int) { l.hashShare(i) })
+	tree, indexes := chain.NewTree(slices.Clone(l.leaves)), make([]uint32, 0, 4*len(c.Receipts))
+	c.leaves, c.leafCount, c.sliceTree = make([]leaf, len(l.lists)), len(l.lists), unpruned(tree)
+	for i, own := range l.lists {
+		first := len(indexes)
+		indexes = own.appendIndexes(indexes)
+		c.leaves[i] = leaf{uint32(i), own.slice, *l.next(i), l.digests[i], slices.Clip(indexes[first:])}
 	}
 	c.roots.slices = slicesRoot(c.leafCount, tree.Root())
-	return moves
+	return l.moves
 }

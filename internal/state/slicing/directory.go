@@ -45,22 +45,6 @@ func NewDirectory(seq uint64, homes iter.Seq2[chain.Address, chain.Address], eac
 // HomeOf returns the keeper of an account's home, or zero.
 func (d *Directory) HomeOf(account chain.Address) chain.Address { return d.table.homeOf(account) }
 
-// movesOf returns the moves that some payments make, in order. Their places must rise.
-func movesOf(receipts []chain.Receipt, places []uint32, homeOf func(chain.Address) chain.Address) (moves []Move) {
-	moved := map[chain.Address]chain.Address{}
-	for _, place := range places {
-		account, _ := receipts[place].Mover()
-		from, again := moved[account]
-		if !again {
-			from = homeOf(account)
-		}
-		if to := receipts[place].HomeAfter(from); to != from {
-			moves, moved[account] = append(moves, Move{account, from, to, place}), to
-		}
-	}
-	return moves
-}
-
 // after returns the directory after a partial block with these moves.
 func (d *Directory) after(seq uint64, moves []Move, each SideBySide) *Directory {
 	if len(moves) == 0 {
@@ -155,17 +139,4 @@ func (d *Directory) Members(set Set) (count int) {
 		count += d.membersOf(chain.Address(id)).size()
 	}
 	return count
-}
-
-// entry says that a receipt is in a home's slice.
-type entry struct {
-	home  ID
-	place uint32
-}
-
-func compareEntries(a, b entry) int {
-	if !same((*chain.Address)(&a.home), (*chain.Address)(&b.home)) {
-		return compare(&a.home, &b.home)
-	}
-	return cmp.Compare(a.place, b.place)
 }

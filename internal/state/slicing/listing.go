@@ -1,51 +1,90 @@
 package slicing
 
 import (
-	"runtime"
+	"cmp"
 	"slices"
-	"sync"
 
 	"kestrel/chain"
 )
 
 const (
-	// shareLength is how many receipts one processor sorts into slices at a time.
-	shareLength = 512
 	// leavesPerShare is a power of two, so that a share of the leaves is a subtree.
-	leavesPerShare = 64
-	// homeBits is how many of their first bits the homes are counted by, which leaves little to sort.
-	homeBits = 13
+	leavesPerShare = 256
+	// homeBits is how many of their first bits the homes are found by, which leaves little to search.
+	homeBits = 12
 )
 
-// A listing has the places of the receipts in each slice of one partial block. It is reused, so that a validator makes no garbage.
+// A place is a receipt's index in its partial block, plus signed if it has a signer.
+type place uint32
+
+const signed place = 1 << 31
+
+func placeOf(index uint32, r *chain.Receipt) place {
+	if same(&r.Signer, new(chain.Address)) {
+		return place(index)
+	}
+	return place(index) | signed
+}
+
+func (p place) index() uint32 { return uint32(p &^ signed) }
+
+// A list is what one slice's digest covers.
+type list struct {
+	slice ID
+	last  place
+	bytes []byte
+}
+
+// add takes the receipts in order, and skips a repeat. The first brings its id, or else whoever is shown a neighbour's digest could guess its places.
+func (l *list) add(at place, r *chain.Receipt) {
+	if len(l.bytes) == 0 {
+		l.bytes = append(l.bytes, r.ID[:]...)
+	} else if at == l.last {
+		return
+	}
+	if l.last, l.bytes = at, be.AppendUint32(l.bytes, uint32(at)); at >= signed {
+		l.bytes = append(l.bytes, r.Signer[:]...)
+	}
+}
+
+// appendIndexes appends those of the receipts that were added.
+func (l *list) appendIndexes(indexes []uint32) []uint32 {
+	for i := len(chain.ID{}); i < len(l.bytes); i += 4 {
+		at := place(be.Uint32(l.bytes[i:]))
+		if indexes = append(indexes, at.index()); at >= signed {
+			i += len(chain.Address{})
+		}
+	}
+	return indexes
+}
+
+// A listing has the lists of one partial block. It is reused, so that a validator makes no garbage.
 type listing struct {
-	// These are by place. They spare the end of the work a cache miss for each receipt.
-	hasSigner []bool
-	ids       []chain.ID
-	signers   []chain.Address
+	// count is how many receipts have been listed.
+	count     int
+	shares    []share
+	byAddress [AddressSlices]list
+	byHome    []list
+	// buckets have indexes in byHome, in the order of the homes.
+	buckets [1 << homeBits][]int32
+	// moved has the present homes of the accounts in moves.
+	moves []Move
+	moved map[chain.Address]chain.Address
 
-	shares  []share
-	entries []entry
-	// slices are those that are not empty, and slice 0. The places of slices[i] begin at starts[i].
-	slices         []ID
-	starts, places []uint32
-	digests        []chain.Hash
-	leaves         []chain.Hash
+	// These have an item for each leaf, once the listing is complete.
+	lists           []*list
+	digests, leaves []chain.Hash
 }
 
-// A share is what some neighbouring receipts add to a listing.
-type share struct {
-	// byAddress has a place above the number of a slice.
-	byAddress []uint32
-	byHome    []entry
-	movers    []uint32
-	lookups   []lookup
-}
-
-type lookup struct {
-	account chain.Address
-	place   uint32
-	hash    uint64
+func (l *listing) reset() {
+	for n := range l.byAddress {
+		l.byAddress[n].slice, l.byAddress[n].bytes = numbered(byte(n)), l.byAddress[n].bytes[:0]
+	}
+	for i := range l.byHome {
+		bucket := l.bucketOf(&l.byHome[i].slice)
+		*bucket = (*bucket)[:0]
+	}
+	l.count, l.byHome, l.moves, l.moved = 0, l.byHome[:0], nil, nil
 }
 
 // resize keeps what the slice holds, also beyond its length.
@@ -53,200 +92,105 @@ func resize[T any](s []T, length int) []T {
 	return slices.Grow(s[:cap(s)], max(length-cap(s), 0))[:length]
 }
 
-// add fills the shares of the receipts that are new. All the earlier shares are full.
+// add lists the receipts that are new.
 func (l *listing) add(d *Directory, receipts []chain.Receipt, each SideBySide) {
-	had, count := len(l.shares), len(receipts)
-	l.hasSigner, l.ids, l.signers = resize(l.hasSigner, count), resize(l.ids, count), resize(l.signers, count)
-	l.shares = resize(l.shares, (count+shareLength-1)/shareLength)
-	each(len(l.shares)-had, func(i int) {
-		s, first := &l.shares[had+i], (had+i)*shareLength
-		s.fill(l, receipts[:min(first+shareLength, count)], first)
-		s.findHomes(d)
+	l.shares = resize(l.shares, (len(receipts)-l.count+shareLength-1)/shareLength)
+	each(len(l.shares), func(i int) {
+		first := l.count + i*shareLength
+		l.shares[i].fill(receipts[:min(first+shareLength, len(receipts))], first)
+		l.shares[i].findHomes(d)
 	})
+	for i := range l.shares {
+		s := &l.shares[i]
+		l.addMoves(s, d, receipts)
+		for _, e := range s.byAddress {
+			l.byAddress[e.slice].add(e.place, &receipts[e.place.index()])
+		}
+		for j := range s.byHome {
+			e := &s.byHome[j]
+			l.listOf(&e.home).add(e.place, &receipts[e.place.index()])
+		}
+	}
+	l.count = len(receipts)
 }
 
-// finish sorts the receipts into their slices, and returns the moves that they make.
-func (l *listing) finish(d *Directory, receipts []chain.Receipt, each SideBySide) []Move {
-	l.add(d, receipts, each)
-	var movers []uint32
-	for i := range l.shares {
-		movers = append(movers, l.shares[i].movers...)
+// addMoves puts each move into the home that it leaves and the one that it enters, so that each always knows its members.
+func (l *listing) addMoves(s *share, d *Directory, receipts []chain.Receipt) {
+	if len(s.movers) == 0 {
+		return
+	} else if l.moved == nil {
+		l.moved = map[chain.Address]chain.Address{}
 	}
-	// A move shows in the home that it leaves and in the one that it enters, so each always knows its members.
-	moves, last := movesOf(receipts, movers, d.HomeOf), &l.shares[len(l.shares)-1]
-	for _, m := range moves {
-		for _, home := range [...]ID{Home(m.From), Home(m.To)} {
+	for _, i := range s.movers {
+		r := &receipts[i]
+		account, _ := r.Mover()
+		from, again := l.moved[account]
+		if !again {
+			from = d.HomeOf(account)
+		}
+		to := r.HomeAfter(from)
+		if to == from {
+			continue
+		}
+		l.moves, l.moved[account] = append(l.moves, Move{account, from, to, i}), to
+		for _, home := range [...]ID{Home(from), Home(to)} {
 			if home.IsHome() {
-				last.byHome = append(last.byHome, entry{home, m.Place})
+				s.byHome = append(s.byHome, entry{home, placeOf(i, r)})
 			}
 		}
 	}
-	l.listByAddress()
-	l.listByHome()
-	l.starts = append(l.starts, uint32(len(l.places)))
-	l.digests, l.leaves = resize(l.digests, len(l.slices)), resize(l.leaves, len(l.slices))
-	return moves
+	slices.SortFunc(s.byHome, func(a, b entry) int { return cmp.Compare(a.place.index(), b.place.index()) })
 }
 
-func (l *listing) leafShares() int { return (len(l.slices) + leavesPerShare - 1) / leavesPerShare }
-
-// fill notes the accounts that some receipts concern: the payer, the payee and both ends of each leg.
-func (s *share) fill(l *listing, receipts []chain.Receipt, first int) {
-	s.byAddress, s.movers, s.lookups = s.byAddress[:0], s.movers[:0], s.lookups[:0]
-	for i := first; i < len(receipts); i++ {
-		r, place, own, ownSlices := &receipts[i], uint32(i), len(s.lookups), len(s.byAddress)
-		add := func(account *chain.Address) {
-			if listed := place<<8 | uint32(account[0]); !slices.Contains(s.byAddress[ownSlices:], listed) {
-				s.byAddress = append(s.byAddress, listed)
-			} else if slices.ContainsFunc(s.lookups[own:], func(l lookup) bool { return l.account == *account }) {
-				return
-			}
-			s.lookups = append(s.lookups, lookup{account: *account, place: place})
-		}
-		add(&r.Payer)
-		add(&r.Payee)
-		l.ids[i], l.signers[i] = r.ID, r.Signer
-		if l.hasSigner[i] = !same(&r.Signer, new(chain.Address)); r.IsPlain() {
-			continue
-		}
-		for leg := range r.Legs() {
-			if !same(&leg.From, &r.Payer) {
-				add(&leg.From)
-			}
-			if !same(&leg.To, &r.Payee) {
-				add(&leg.To)
-			}
-		}
-		if _, moves := r.Mover(); moves {
-			s.movers = append(s.movers, place)
-		}
-	}
+func (l *listing) bucketOf(home *ID) *[]int32 {
+	return &l.buckets[be.Uint16(home[:])>>(16-homeBits)]
 }
 
-// findHomes reads all the shards, and then all the cells, before it looks at any. So the cache misses overlap.
-func (s *share) findHomes(d *Directory) {
-	if s.byHome = s.byHome[:0]; d.homes == nil {
-		return
+func (l *listing) listOf(home *ID) *list {
+	bucket := l.bucketOf(home)
+	at, found := slices.BinarySearchFunc(*bucket, home, func(i int32, home *ID) int { return compare(&l.byHome[i].slice, home) })
+	if !found {
+		*bucket, l.byHome = slices.Insert(*bucket, at, int32(len(l.byHome))), resize(l.byHome, len(l.byHome)+1)
+		fresh := &l.byHome[len(l.byHome)-1]
+		fresh.slice, fresh.bytes = *home, fresh.bytes[:0]
 	}
-	var sum uint64
-	for i := range s.lookups {
-		l := &s.lookups[i]
-		l.hash = hashAccount(&l.account)
-		sum += d.table.shardOf(l.hash).filter[0]
-	}
-	likely := slices.DeleteFunc(s.lookups, func(l lookup) bool { return !d.table.shardOf(l.hash).mayHave(l.hash) })
-	for i := range likely {
-		cells := d.table.shardOf(likely[i].hash).cells
-		c := &cells[cells.start(likely[i].hash)]
-		sum += uint64(c.account[0] + c.home[len(c.home)-1])
-	}
-	runtime.KeepAlive(sum)
-	for i := range likely {
-		l, cells := &likely[i], d.table.shardOf(likely[i].hash).cells
-		if c := &cells[cells.probe(&l.account, l.hash)]; !c.isFree() {
-			s.byHome = append(s.byHome, entry{Home(c.home), l.place})
-		}
-	}
+	return &l.byHome[(*bucket)[at]]
 }
 
-func (l *listing) listByAddress() {
-	var next [AddressSlices]uint32
-	for i := range l.shares {
-		for _, listed := range l.shares[i].byAddress {
-			next[byte(listed)]++
+// complete lists the last receipts, and makes room for the leaves: one for slice 0, and for each other that is not empty. It returns how many shares those make.
+func (l *listing) complete(d *Directory, receipts []chain.Receipt, each SideBySide) (shares int) {
+	l.add(d, receipts, each)
+	l.lists = l.lists[:0]
+	for n := range l.byAddress {
+		if n == 0 || len(l.byAddress[n].bytes) > 0 {
+			l.lists = append(l.lists, &l.byAddress[n])
 		}
 	}
-	l.slices, l.starts = l.slices[:0], l.starts[:0]
-	var total uint32
-	for n, count := range next {
-		if count > 0 || n == 0 {
-			l.slices, l.starts = append(l.slices, numbered(byte(n))), append(l.starts, total)
-		}
-		next[n], total = total, total+count
-	}
-	l.places = resize(l.places, int(total))
-	for i := range l.shares {
-		for _, listed := range l.shares[i].byAddress {
-			l.places[next[byte(listed)]] = listed >> 8
-			next[byte(listed)]++
+	for n := 0; n < len(l.buckets) && len(l.byHome) > 0; n++ {
+		for _, i := range l.buckets[n] {
+			l.lists = append(l.lists, &l.byHome[i])
 		}
 	}
-}
-
-func (l *listing) listByHome() {
-	l.sortEntries()
-	for i := range l.entries {
-		e := &l.entries[i]
-		if i == 0 || !same((*chain.Address)(&e.home), (*chain.Address)(&l.entries[i-1].home)) {
-			l.slices, l.starts = append(l.slices, e.home), append(l.starts, uint32(len(l.places)))
-		} else if e.place == l.entries[i-1].place {
-			continue
-		}
-		l.places = append(l.places, e.place)
-	}
-}
-
-// sortEntries gathers the shares' entries, by home and then by place.
-func (l *listing) sortEntries() {
-	total := 0
-	for i := range l.shares {
-		total += len(l.shares[i].byHome)
-	}
-	if l.entries = resize(l.entries, total); total == 0 {
-		return
-	}
-	var next [1 << homeBits]uint32
-	bucket := func(e *entry) uint16 { return be.Uint16(e.home[:]) >> (16 - homeBits) }
-	for i := range l.shares {
-		for j := range l.shares[i].byHome {
-			next[bucket(&l.shares[i].byHome[j])]++
-		}
-	}
-	var start uint32
-	for n, count := range &next {
-		next[n], start = start, start+count
-	}
-	for i := range l.shares {
-		for j := range l.shares[i].byHome {
-			e := &l.shares[i].byHome[j]
-			l.entries[next[bucket(e)]] = *e
-			next[bucket(e)]++
-		}
-	}
-	start = 0
-	for _, end := range &next {
-		if end-start > 1 {
-			slices.SortFunc(l.entries[start:end], compareEntries)
-		}
-		start = end
-	}
+	l.digests, l.leaves = resize(l.digests, len(l.lists)), resize(l.leaves, len(l.lists))
+	return (len(l.lists) + leavesPerShare - 1) / leavesPerShare
 }
 
 func (l *listing) next(i int) *ID {
-	if i+1 < len(l.slices) {
-		return &l.slices[i+1]
+	if i+1 < len(l.lists) {
+		return &l.lists[i+1].slice
 	}
 	return new(ID)
 }
 
-var idleBuffers = sync.Pool{New: func() any { return new([]byte) }}
-
 // hashShare sets some of the digests and leaves, and returns those leaves.
 func (l *listing) hashShare(n int) []chain.Hash {
-	first, end := n*leavesPerShare, min((n+1)*leavesPerShare, len(l.slices))
-	sums, buffer := chain.NewSums(), idleBuffers.Get().(*[]byte)
-	defer idleBuffers.Put(buffer)
+	first, end, sums := n*leavesPerShare, min((n+1)*leavesPerShare, len(l.lists)), chain.NewSums()
 	for i := first; i < end; i++ {
-		b := (*buffer)[:0]
-		for j, place := range l.places[l.starts[i]:l.starts[i+1]] {
-			b = appendListed(b, j == 0, place, l.hasSigner[place], &l.ids[place], &l.signers[place])
-		}
-		sums.Sum(&l.digests[i], tagListing, b)
-		*buffer = b
+		sums.Sum(&l.digests[i], tagListing, l.lists[i].bytes)
 	}
 	sums.Flush()
 	for i := first; i < end; i++ {
-		sums.Sum(&l.leaves[i], tagSlice, l.slices[i][:], l.next(i)[:], l.digests[i][:])
+		sums.Sum(&l.leaves[i], tagSlice, l.lists[i].slice[:], l.next(i)[:], l.digests[i][:])
 	}
 	sums.Release()
 	return l.leaves[first:end]

@@ -76,7 +76,6 @@ func (c *Cut) readLeaves(d *chain.Decoder) {
 	}
 	c.leafCount = int(count)
 	known, listed := level{width: c.leafCount}, make([]bool, len(c.Receipts))
-	var listing []byte
 	for _, id := range c.set {
 		if len(c.leaves) > 0 && c.leaves[len(c.leaves)-1].covers(&id) {
 			continue
@@ -90,8 +89,12 @@ func (c *Cut) readLeaves(d *chain.Decoder) {
 			d.Fill(l.digest[:])
 		} else {
 			l.receipts = readRising(d, len(c.Receipts))
-			listing = c.appendListing(listing[:0], l.receipts, listed)
-			l.digest = tagListing.Sum(listing)
+			var own list
+			for _, i := range l.receipts {
+				own.add(placeOf(c.Places[i], &c.Receipts[i]), &c.Receipts[i])
+				listed[i] = true
+			}
+			l.digest = tagListing.Sum(own.bytes)
 		}
 		if d.Failed() {
 			return
@@ -103,24 +106,4 @@ func (c *Cut) readLeaves(d *chain.Decoder) {
 	var root chain.Hash
 	c.sliceTree, root = readJoint(d, known)
 	c.roots.slices = slicesRoot(c.leafCount, root)
-}
-
-// appendListing appends what a slice's digest covers, and marks its receipts as listed.
-func (c *Cut) appendListing(b []byte, receipts []uint32, listed []bool) []byte {
-	for n, i := range receipts {
-		r := &c.Receipts[i]
-		b, listed[i] = appendListed(b, n == 0, c.Places[i], r.HasSigner(), &r.ID, &r.Signer), true
-	}
-	return b
-}
-
-// appendListed adds a receipt to a listing. The first brings its id, or else whoever is shown a neighbour's digest could guess its places.
-func appendListed(b []byte, first bool, place uint32, hasSigner bool, id *chain.ID, signer *chain.Address) []byte {
-	if first {
-		b = append(b, id[:]...)
-	}
-	if hasSigner {
-		return append(be.AppendUint32(b, 1<<31|place), signer[:]...)
-	}
-	return be.AppendUint32(b, place)
 }
