@@ -370,6 +370,27 @@ func TestEachLieOfAParentIsCaught(t *testing.T) {
 	})
 }
 
+// These two keep their terms in signed bytes of their own, which the generated receipts of package slicing lack.
+func TestNoBitOfATransferOrAnActCanBeChanged(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := start(t, 5, nil)
+		f.node.Finalize(f.Fund(0, 9))
+		set := slicing.NewSet(f.homeOf(keeper)[0], slicing.ID{})
+		frame := &f.node.ProposeTransfers(false, f.TransferTo(0, 0, f.Address(shop), 1), f.Wrap(f.node.ValidatorsAct(f.Rekey(1)))).Frame
+		data := must(f.node.Slices.Cut(frame)).Append(nil, set)
+		if cut := must(slicing.Verify(data, f.Genesis.Network.ID, set)); len(cut.Receipts) != 2 || !cut.Receipts[0].SamePayment(&frame.Receipts[0]) || !cut.Receipts[1].SamePayment(&frame.Receipts[1]) {
+			t.Fatalf("the cut has %v", cut.Receipts)
+		}
+		for i := 8 * chain.MaxHeaderSize; i < 8*len(data); i++ {
+			data[i/8] ^= 1 << (i % 8)
+			if _, err := slicing.Verify(data, f.Genesis.Network.ID, set); err == nil {
+				t.Fatalf("bit %d of %d bytes can be flipped", i, len(data))
+			}
+			data[i/8] ^= 1 << (i % 8)
+		}
+	})
+}
+
 func TestOnAPrivateNetworkATokenGetsOnlyItsKeepersHomes(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		folder := t.TempDir()

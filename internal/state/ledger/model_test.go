@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"cmp"
 	"encoding/binary"
+	"iter"
 	"maps"
 	"reflect"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"kestrel/internal/lab/kindtest"
 	"kestrel/internal/lab/reference"
 	"kestrel/internal/state/ledger"
+	"kestrel/internal/state/slicing"
 )
 
 // A model is the reference ledger, copied whole for every partial block.
@@ -67,7 +69,8 @@ func (m *model) execute(p *chain.Payment, index int) (chain.Outcome, chain.Reaso
 	effect := m.Decide(p, reference.Context{Seq: m.seq, Slot: m.slot, Protocol: m.version, GuardedFrom: m.guarded, Settled: settled(p.ID), HasSettled: settled, InPast: inPast})
 	m.trail.note(p, effect.Outcome)
 	m.noteHold(p, effect.Outcome)
-	if m.Apply(&effect); effect.Outcome.Settles() && p.Transfer == nil {
+	m.Apply(&effect)
+	if m.List(p, &effect); effect.Outcome.Settles() && p.Transfer == nil {
 		m.used[p.ID] = true
 		m.Settle(p.ID)
 		m.settled = append(m.settled, ledger.Settlement{ID: p.ID, Seq: m.seq, Index: uint32(index), Outcome: effect.Outcome})
@@ -217,6 +220,7 @@ func (w *twins) run(t failer, m *model, payments int, draw func() chain.Payment)
 	m.Governance = m.Governance.During(&chain.Committee{Protocol: m.version})
 	m.BeginPartial(m.slot, m.version)
 	m.Advance(reference.Context{Slot: m.slot, Protocol: m.version, GuardedFrom: m.guarded})
+	homes := slicing.NewDirectory(0, w.homesAt(w.layers[top]), inTurn)
 	for i := range want {
 		p := draw()
 		receipts, want[i] = append(receipts, p.Unexecuted()), p.Unexecuted()
@@ -238,7 +242,33 @@ func (w *twins) run(t failer, m *model, payments int, draw func() chain.Payment)
 	}
 	layer := layers[m.seq%2]
 	w.comparePostings(t, w.layers[top], layer, receipts)
+	got, after := homes.Commit(1, receipts, inTurn)
+	if want := m.Extension(m.version); m.version.Rules().Slices && got != want {
+		t.Fatalf("the slices commit to %v, want %v", got, want)
+	}
+	for number := range someAccounts + 2 {
+		if account := addressOf(number); after.HomeOf(account) != m.HomeOf(account) {
+			t.Fatalf("by the receipts account %d has the home %v, want %v", number, after.HomeOf(account), m.HomeOf(account))
+		}
+	}
 	w.layers, w.models = append(w.layers, layer), append(w.models, *m)
+}
+
+func inTurn(n int, call func(int)) {
+	for i := range n {
+		call(i)
+	}
+}
+
+// homesAt reads the homes from the ledger's records.
+func (w *twins) homesAt(layer *ledger.Layer) iter.Seq2[chain.Address, chain.Address] {
+	return func(yield func(account, keeper chain.Address) bool) {
+		for number := range someAccounts + 2 {
+			if record, found := w.ledger.Record(layer, chain.HomeKey(addressOf(number))); found && !yield(addressOf(number), chain.Address(record.Value)) {
+				return
+			}
+		}
+	}
 }
 
 // comparePostings holds every change of a balance to the receipts' postings, which are all that shops and indexes see.
