@@ -75,6 +75,9 @@ var chainPlants = []plant{
 		name: "reversed sub-blocks", promise: WholeSubBlocks, rule: "sub-blocks or marks differ from what the header commits to", also: anyOther,
 		inChain: (*run).addSubBlock, inRecords: func(r *run) { slices.Reverse(r.partial(120).SubBlocks) },
 	},
+	{name: "false slices", promise: WholeSubBlocks, rule: "slices differ from what the header commits to", also: anyOther, inChain: func(r *run) {
+		r.beforeSigning = func(h *chain.Header, _ []chain.Receipt) { h.Extension[0] = byte(h.Block / runBlocks) }
+	}},
 	{name: "false marks", promise: WholeSubBlocks, rule: "sub-blocks or marks differ from what the header commits to", inRecords: func(r *run) {
 		r.partial(33).Marks = r.partial(32).Marks
 	}},
