@@ -76,7 +76,11 @@ var chainPlants = []plant{
 		inChain: (*run).addSubBlock, inRecords: func(r *run) { slices.Reverse(r.partial(120).SubBlocks) },
 	},
 	{name: "false slices", promise: WholeSubBlocks, rule: "slices differ from what the header commits to", also: anyOther, inChain: func(r *run) {
-		r.beforeSigning = func(h *chain.Header, _ []chain.Receipt) { h.Extension[0] = byte(h.Block / runBlocks) }
+		r.beforeSigning = func(h *chain.Header, _ []chain.Receipt) {
+			if h.Seq == 33 {
+				h.Version, h.Extension[0] = 5, 1
+			}
+		}
 	}},
 	{name: "false marks", promise: WholeSubBlocks, rule: "sub-blocks or marks differ from what the header commits to", inRecords: func(r *run) {
 		r.partial(33).Marks = r.partial(32).Marks
