@@ -43,9 +43,10 @@ export class Tour {
   #refusals = 0;
   #backedUp = 0;
   #shutOut = 0;
-  /** The time of the first of the failures, and when the purchase can no longer be sent. */
+  /** The time of the first of the failures. */
   #failingSince = 0;
-  #expires = 0;
+  /** It is one of a crowd in this client, which learns of a halt's end together. */
+  #takesTurns = false;
   /** It has asked a second node at once, because one lane's "overloaded" is not enough to make a shopper wait. */
   #doubted = false;
 
@@ -179,19 +180,19 @@ export class Tour {
     const refusal = failure instanceof RpcError ? failure : undefined;
     const now = performance.now();
     if (this.failures === 1) this.#failingSince = now;
-    this.#expires = now + lifeMs;
     if (refusal?.reason === "pruned" || refusal?.reason === "no_method") this.absence.unable(this.node);
     if (this.#isHopeless(refusal, now)) throw failure;
     const pause = this.#moveOn(refusal, now, lifeMs);
-    await this.#pause(pause > 0 && refusal?.refused ? Math.max(pause, this.#outagePause(now)) : pause);
+    const spreads = pause > 0 && refusal?.refused && !this.#takesTurns;
+    await this.#pause(spreads ? Math.max(pause, this.#outagePause(now, lifeMs)) : pause);
   }
 
   /**
    * The least pause of a purchase that no node takes. All the wallets that have waited out a halt would otherwise
    * return within half a second, however long it was, and at ten or twenty times the usual rate.
    */
-  #outagePause(now: number): number {
-    return Math.min((now - this.#failingSince) / OUTAGE_SHARE, (this.#expires - now) / LIFE_SHARE, LONGEST_PAUSE_MS);
+  #outagePause(now: number, lifeMs: number): number {
+    return Math.min((now - this.#failingSince) / OUTAGE_SHARE, lifeMs / LIFE_SHARE, LONGEST_PAUSE_MS);
   }
 
   /** Chooses the next node, and returns the pause without its random part. */
@@ -289,7 +290,8 @@ export class Tour {
     if (room === "busy") return this.#pause(LEAST_PAUSE_MS);
     if (room === "shut") {
       this.node = this.nodes.advisor.nextOpen(this.node, performance.now());
-      return this.#pause(Math.max(TURN_PAUSE_MS, this.#outagePause(performance.now())));
+      this.#takesTurns = true;
+      return this.#pause(TURN_PAUSE_MS);
     }
     const [{ advisor, count }, now, times] = [this.nodes, performance.now(), ++this.#backedUp];
     if (advisor.isQuiet(now)) return this.#pause(LEAST_PAUSE_MS << Math.min(times, 4));
