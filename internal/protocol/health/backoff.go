@@ -20,6 +20,8 @@ const (
 	catchingUp = 2 * time.Second
 	// We blame our own link only while most others are within calmLink. Their reports lag, so a queue that grows everywhere looks shorter there.
 	calmLink = BusyLink / 4
+	// newsOfOthers is how long it takes to hear that a delay which we have just met is everybody's.
+	newsOfOthers = 2 * HeartbeatInterval
 	// neededAfter is how long the others may lock nothing before they are taken to need us. It outlasts a failover.
 	neededAfter = 8 * chain.PartialInterval
 	// sparseInterval is the least time between two statuses across a thin link. They follow the chain's beat, so every second one goes.
@@ -41,6 +43,8 @@ type backoff struct {
 	stepAt time.Duration
 	// The latest pause began at pausedAt, and ends at trialAt.
 	pausedAt, trialAt time.Duration
+	// calmAt is when our link was last no later than the others.
+	calmAt time.Duration
 	// locked is the furthest lock that we have heard of, which was at lockedAt.
 	locked   uint64
 	lockedAt time.Duration
@@ -64,11 +68,14 @@ func (b *backoff) update(now time.Duration, r linkReading) {
 	if r.locked > b.locked {
 		b.locked, b.lockedAt = r.locked, now
 	}
+	if !r.late {
+		b.calmAt = now
+	}
 	switch {
 	case now-b.lockedAt > neededAfter, r.allFull:
 		b.steps, b.trialAt = 0, 0
 	case b.steps == 0:
-		if r.late && r.headAge > behindAfter && r.headAge < catchingUp {
+		if r.late && now-b.calmAt > newsOfOthers && r.headAge > behindAfter && r.headAge < catchingUp {
 			b.pause(now)
 		}
 	case now < b.trialAt:
