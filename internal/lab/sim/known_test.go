@@ -121,7 +121,7 @@ func TestSeedsThatOnceBrokeAPromiseKeepThemAll(t *testing.T) {
 }
 
 // amongFive runs three seeds of five validators that are 5 ms apart, at 300 payments a second, and counts those with a miss. The change strikes each host after a second.
-func amongFive(t *testing.T, change func(h *host, all []*host), misses ...Miss) (seeds int) {
+func amongFive(t *testing.T, change func(h *host, all []*host), misses ...Miss) (seeds int, total map[Miss]int) {
 	if testing.Short() || raceDetector {
 		t.Skip("it needs many seeds")
 	}
@@ -134,7 +134,7 @@ func amongFive(t *testing.T, change func(h *host, all []*host), misses ...Miss) 
 			}
 		}
 	}
-	total := map[Miss]int{}
+	total = map[Miss]int{}
 	for seed := uint64(1); seed <= 3; seed++ {
 		r, schedule, err := s.prepare(seed, nil)
 		if err != nil {
@@ -144,7 +144,7 @@ func amongFive(t *testing.T, change func(h *host, all []*host), misses ...Miss) 
 		for _, h := range hosts {
 			speed := h.up.bytesPerSecond
 			r.w.after(r.start+time.Second, func() { change(h, hosts) })
-			r.w.after(r.start+6*time.Second, func() { h.largest, h.delay, h.up.bytesPerSecond = nil, 0, speed })
+			r.w.after(r.start+6*time.Second, func() { h.largest, h.delay, h.up.bytesPerSecond, r.w.syncTime = nil, 0, speed, hostSync })
 		}
 		result := r.w.play(seed, func() { r.play(schedule) })
 		if result.Misses[Safety]+result.Misses[NoRecovery] > 0 {
@@ -158,11 +158,11 @@ func amongFive(t *testing.T, change func(h *host, all []*host), misses ...Miss) 
 		}
 	}
 	t.Log(seeds, "seeds have it. All their misses:", total)
-	return seeds
+	return seeds, total
 }
 
 func TestLinksThatBeginToLoseLargePacketsDropNoPayment(t *testing.T) {
-	seeds := amongFive(t, func(h *host, all []*host) {
+	seeds, _ := amongFive(t, func(h *host, all []*host) {
 		h.largest = map[*host]int{}
 		for _, to := range all {
 			h.largest[to] = 1000
@@ -174,13 +174,22 @@ func TestLinksThatBeginToLoseLargePacketsDropNoPayment(t *testing.T) {
 }
 
 func TestKnownIssueUplinksThatAllFillMakeVerdictsLate(t *testing.T) {
-	seeds := amongFive(t, func(h *host, _ []*host) { h.up.limit(0.4) }, Dropped, LateVerdict)
+	seeds, _ := amongFive(t, func(h *host, _ []*host) { h.up.limit(0.4) }, Dropped, LateVerdict)
 	knownissue.Expect(t, "accepted payments are dropped, or their verdicts are late", seeds > 0)
 }
 
-func TestKnownIssueALongerRouteIsTakenForAQueue(t *testing.T) {
-	seeds := amongFive(t, func(h *host, _ []*host) { h.delay = 100 * ms }, NeedlessRefusal)
-	knownissue.Expect(t, "payments are refused", seeds > 0)
+func TestWhatBrakingCannotHelpGetsHardlyAPaymentRefused(t *testing.T) {
+	const purchases = 3 * 7 * 300
+	for name, change := range map[string]func(*host, []*host){
+		"a longer route": func(h *host, _ []*host) { h.delay = 100 * ms },
+		"slow syncs":     func(h *host, _ []*host) { h.w.syncTime = 450 * ms },
+	} {
+		t.Run(name, func(t *testing.T) {
+			if _, total := amongFive(t, change, NeedlessRefusal); total[NeedlessRefusal] > purchases/20 || total[Dropped] > 0 {
+				t.Errorf("of %d purchases: %v", purchases, total)
+			}
+		})
+	}
 }
 
 func TestKnownIssueALaneOnAThinLinkRefusesABurstThatFits(t *testing.T) {

@@ -7,9 +7,9 @@ import (
 )
 
 const (
-	// paceTarget is the longest queue that a returning crowd may put before new purchases.
+	// paceTarget is the longest backlog that a returning crowd may put before new purchases. Links may be as late as health.BusyLink.
 	paceTarget = 25 * time.Millisecond
-	// paceGain is how many even shares of the chain's throughput a pace gains in a second without any queue. News of one is a quarter of a second old.
+	// paceGain is how many times a lane's throughput its pace gains in a second without any queue. News of one is a quarter of a second old.
 	paceGain = 1.5
 )
 
@@ -28,11 +28,10 @@ type pace struct {
 // observe steers the rate towards paceTarget. share is what the chain has lately carried for each lane, and admitted what this lane has.
 func (p *pace) observe(elapsed time.Duration, load *health.Load, share, admitted float64) {
 	faded := time.Duration(health.Approach(float64(p.queue), 0, elapsed, 2*health.ThroughputWindow))
-	p.queue, p.idle = max(load.Queue(), faded), load.HasTimeToSpare()
-	share, seconds := max(share, leastWindow/2), min(elapsed, health.Smoothing).Seconds()
+	p.queue, p.idle = max(load.Backlog, load.OwnBacklog, time.Duration(float64(load.Received.Lateness)/float64(health.BusyLink)*float64(paceTarget)), faded), load.HasTimeToSpare()
+	share = max(share, admitted, leastWindow/2) // A few lanes may have all of the crowd.
+	seconds := min(elapsed, health.Smoothing).Seconds()
 	slack := max(1-p.queue.Seconds()/paceTarget.Seconds(), -1)
-	p.rate = min(max(p.rate+paceGain*share*slack*seconds, 0), max(share, 2*admitted))
-	p.tokens = min(p.tokens+p.rate*seconds, 1+p.rate*health.Smoothing.Seconds())
+	p.rate = min(max(p.rate+paceGain*share*slack*seconds, 0), 2*share)
+	p.tokens = min(max(p.tokens, -1)+p.rate*seconds, 1+p.rate*health.Smoothing.Seconds())
 }
-
-func (p *pace) hasRoom() bool { return p.idle && p.tokens > 0 }

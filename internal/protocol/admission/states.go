@@ -111,6 +111,11 @@ func (c *contact) doubts(now time.Duration) bool { return now < c.doubtUntil }
 // isReopening reports whether the wallets that waited for the lane may still be on their way back.
 func (c *contact) isReopening(now time.Duration) bool { return now < c.reopeningUntil }
 
+// followsHalt reports whether purchases that have waited out a halt may still be alive.
+func (c *contact) followsHalt(now time.Duration) bool {
+	return c.haltedAt != 0 && now-c.haltedAt < chain.DefaultLifetime
+}
+
 // predatesHalt reports whether a purchase of this age was begun before the end of the latest halt.
 func (c *contact) predatesHalt(now, age time.Duration) bool {
 	return c.haltedAt != 0 && age > 0 && now-age < c.haltedAt+chain.SlotDuration
