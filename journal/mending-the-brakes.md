@@ -14,8 +14,6 @@ Those held up to 4,900 payments, and refused them all at 500 ms, just as the que
 A refused purchase now pauses for half the time that it has been failing, within a third of its remaining life. That costs the longest waiters about a second: their p99 rose from 6.7 to 6.9 s to 7.7 to 7.8, in three simulated seeds.
 Our first version did the same to a gateway's purchases, and broke the test that has them paid within 700 ms. They take turns as before, so a large gateway still returns at once.
 
-POWERCUT
-
 At 100,000 a second the simulated bottleneck is the uplinks of the 21 validators, and the crowd needs most of its life to be served. The lanes took it for a rush's crowd, which yields to new purchases and is told to wait for seconds.
 Purchases that have waited out a halt now do neither. A model at a tenth of the scale has 20 validators on 50 Mbit/s, 10,000 a second, and an outage of 3 s:
 
@@ -26,8 +24,6 @@ Purchases that have waited out a halt now do neither. A model at a tenth of the 
 | and a pace for every crowd, as below | 124, 2,792, 6,420 |
 | and those from before the halt go first | 83, 885, 5, 39 |
 | **and no pace for 10 s after a halt** | 83, 4, 8, 4 |
-
-FULLSCALE
 
 ## After a rush
 
@@ -47,8 +43,6 @@ Ten simulated validators carry 5,000 a second, and get twice or four times that 
 | **both, towards 25 ms, on a later build** | 343, 276; 282, 290 | 40; 159 |
 
 **The price is purchases:** 6,000 to 10,000 more of the refused ones expire, and 13% more in `flood-uneven`. An earlier pace was removed for that. It is back because a shopper who has been refused for seconds has probably left, and the next one has not.
-
-RUSH
 
 One wrong guess: the pace first grew by an even share of the chain's throughput. At 100,000 a second, with the crowd at a few lanes, it then refused 50,000 sends a second on an idle chain. It now grows with its own lane's rate too.
 We did not limit the wallets' repeats. A pause of up to 6.75 s puts even a single repeat beyond the 3 s.

@@ -1,16 +1,15 @@
 package rpc_test
 
 import (
+	"bytes"
 	"errors"
 	"runtime"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"kestrel/api"
 	"kestrel/chain"
-	"kestrel/client"
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/node/rpc"
 )
@@ -22,17 +21,17 @@ func TestAFloodOfQuestionsGetsOnlyItsShareAndHoldsUpNoWallet(t *testing.T) {
 		f.node.Finalize()
 		// On this clock a question costs only its overhead of 10 µs.
 		most := int64(runtime.GOMAXPROCS(0))*int64(2*lasts/(10*time.Microsecond))/2 + 1000
-		var answered atomic.Int64
+		var answered int64
 		var flood sync.WaitGroup
-		conns := []*client.Conn{f.dial(f.node), f.dial(f.node), f.dial(f.node), f.dial(f.node)}
-		began := time.Now()
-		for _, conn := range conns {
-			flood.Go(func() {
-				for time.Since(began) < lasts && answered.Load() <= most && conn.Call(t.Context(), api.MethodStatus, nil, nil) == nil {
-					answered.Add(1)
+		raw, began := f.rawSocket(), time.Now()
+		flood.Go(func() {
+			for time.Since(began) < lasts && answered <= most {
+				raw.Send(nil, []byte(batchOf(statusRequest, 500)))
+				if raw.Read(func(answer []byte, _ bool) { answered += int64(bytes.Count(answer, []byte(`"result"`))) }) != nil {
+					return
 				}
-			})
-		}
+			}
+		})
 		time.Sleep(lasts / 2)
 		asked := time.Now()
 		for range 10 {
@@ -41,8 +40,8 @@ func TestAFloodOfQuestionsGetsOnlyItsShareAndHoldsUpNoWallet(t *testing.T) {
 		if took := time.Since(asked); took > lasts/5 {
 			t.Errorf("a wallet's ten questions took %v", took)
 		}
-		if flood.Wait(); answered.Load() > most {
-			t.Errorf("the flood got %d answers in %v", answered.Load(), time.Since(began))
+		if flood.Wait(); answered > most || answered < 500 {
+			t.Errorf("the flood got %d answers in %v", answered, time.Since(began))
 		}
 	})
 }
