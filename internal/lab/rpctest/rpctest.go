@@ -256,6 +256,13 @@ func (n *Node) SetLane(lane chain.Validator) {
 	n.health.Lane = lane
 }
 
+// SetSlow has the node call itself so.
+func (n *Node) SetSlow(slow bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.health.Slow = slow
+}
+
 // SetKeys makes the node report that it votes with one key, and has loaded another unless that is nil.
 func (n *Node) SetKeys(key chain.PublicKey, next *chain.PublicKey) {
 	n.mu.Lock()

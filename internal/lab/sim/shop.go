@@ -35,6 +35,14 @@ func (l *line) call(serve func() (answer func())) {
 	conn.send(l.from, smallBytes, func() { conn.send(l.to.host, smallBytes, serve()) })
 }
 
+// slow reports whether the server calls itself so.
+func (s *server) slow() bool {
+	if s.validator != nil {
+		return s.validator.process != nil && s.validator.process.view.Slow
+	}
+	return s.follower != nil && s.follower.view.Slow
+}
+
 func (l *line) silent() bool { return l.from.w.now-l.conn.passedAt > retry.DefaultPatience }
 
 // A shop follows the receipts of some payees at a read node, and moves between nodes by the rules of the Go client.
@@ -107,7 +115,7 @@ func (s *shop) receiptsIn(p *partial, from *server) int {
 func (sub *subscription) event(kind api.EventType, at *partial, take func()) (deliver func()) {
 	s, w := sub.shop, sub.server.w
 	sub.toldAt, sub.toldStale = w.now, !sub.server.current()
-	event := &api.Event{Type: kind, Position: chain.Position{Seq: at.Seq}, Stale: sub.toldStale}
+	event := &api.Event{Type: kind, Position: chain.Position{Seq: at.Seq}, Stale: sub.toldStale, Slow: sub.server.slow()}
 	return func() {
 		if s.standby == sub {
 			s.lookout.Standby.Heard(event, w.now)
@@ -199,7 +207,7 @@ func (s *shop) look() {
 		for _, node := range s.lookout.Look(w.now) {
 			l := s.lines[node]
 			l.call(func() func() {
-				asOf := api.AsOf{Position: chain.Position{Seq: l.to.head.Seq}, Stale: !l.to.current()}
+				asOf := api.AsOf{Position: chain.Position{Seq: l.to.head.Seq}, Stale: !l.to.current(), Slow: l.to.slow()}
 				return func() {
 					if s.visit == visit && s.lookout.Prefers(node, asOf, w.now) {
 						s.moveTo(node)
