@@ -15,10 +15,15 @@ func TestAPaymentFetchesOneProofWithoutPolling(t *testing.T) {
 		memnet.Run(t, level.String(), func(t *testing.T) {
 			f := start(t, 1)
 			f.Nodes[0].Finalize()
+			finalized := make(chan struct{})
 			f.Nodes[0].Intercept(func(p *chain.Payment, r reply) {
 				r(api.Acceptance{LastSlot: chain.SlotAt(time.Now()) + 9}, nil)
-				time.AfterFunc(100*time.Millisecond, func() { f.Nodes[0].Propose(p.Purchase) })
-				time.AfterFunc(900*time.Millisecond, func() { f.Nodes[0].Finalize() })
+				time.AfterFunc(100*time.Millisecond, func() {
+					f.Nodes[0].Propose(p.Purchase)
+					time.Sleep(800 * time.Millisecond)
+					f.Nodes[0].Finalize()
+					close(finalized)
+				})
 			})
 			var questions, proofs int
 			ctx := clienttrace.With(f.ctx, &clienttrace.Hooks{Ask: func(int, api.PaymentParams) func(*api.Payment, error) {
@@ -31,7 +36,7 @@ func TestAPaymentFetchesOneProofWithoutPolling(t *testing.T) {
 			_, err := f.Pay(ctx, f.AccountKeys[0], f.prepare(7, 0), level)
 			must(t, err)
 			equal(t, [2]int{questions, proofs}, [2]int{min(int(level), 2), 1})
-			time.Sleep(time.Second)
+			<-finalized
 		})
 	}
 }

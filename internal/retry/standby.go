@@ -16,7 +16,7 @@ const (
 	// quietLateLimit is for a quiet subscription, which hears only of partial blocks that somebody is waiting for.
 	quietLateLimit = chain.PartialInterval / 2
 	// slowPenalty is how late a partial block counts if its node calls itself slow, and the standby does not.
-	slowPenalty = lateLimit / 2
+	slowPenalty = lateLimit * 2 / 3
 	// A standby that brings nothing current for standbyPatience is replaced. While none does, that time doubles up to longestRest.
 	standbyPatience = 2 * time.Second
 )
@@ -175,7 +175,7 @@ func (s *Standby) Busy(from, until time.Duration) {
 // Due returns when [Standby.Renew] or [Lookout.Outrun] may next say yes, unless an event comes first.
 func (s *Standby) Due() time.Duration {
 	outrunAt := max(s.reckonedAt+s.limit-s.late, s.restUntil)
-	if s.other.isWell() && s.reckonedAt < outrunAt && outrunAt <= s.other.leadsUntil(&s.present) {
+	if s.other.isWell() && (s.late >= s.limit || outrunAt <= s.other.leadsUntil(&s.present)) {
 		return min(outrunAt, s.renewAt)
 	}
 	return s.renewAt

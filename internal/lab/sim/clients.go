@@ -341,8 +341,8 @@ func (l *line) submit(p *purchase, reply func(chain.Slot, *api.Error)) bool {
 				if refusal == nil && p.fetchesProof() {
 					l.fetchProof()
 				}
-				if slow {
-					p.wallet.advisor.Slow(slices.Index(p.wallet.gateways, gateway(l)), w.now)
+				if node := slices.Index(p.wallet.gateways, gateway(l)); slow && node >= 0 { // The schedule's repeats go from another site.
+					p.wallet.advisor.Slow(node, w.now)
 				}
 				if l.backlog.Answered(number, w.now); refusal != nil {
 					c.refusals[refusal.Code]++

@@ -23,7 +23,7 @@ const LATE_LIMIT_MS = 120;
 /** The same for a quiet subscription, which hears only of partial blocks that somebody is waiting for. */
 const QUIET_LATE_LIMIT_MS = 50;
 /** How late a partial block counts if its node calls itself slow, and the standby does not. */
-const SLOW_PENALTY_MS = LATE_LIMIT_MS / 2;
+const SLOW_PENALTY_MS = (LATE_LIMIT_MS * 2) / 3;
 /** A standby that brings nothing current for so long is replaced. While none does, that time doubles. */
 const STANDBY_PATIENCE_MS = 2000;
 
@@ -154,7 +154,7 @@ export class Standby {
   /** When `renew` or `outrun` may next return a node, unless an event comes first. */
   get due(): number {
     const at = Math.max(this.#reckonedAt + this.#limitMs - this.#lateMs, this.#restUntil);
-    const inTime = this.#other.isWell && this.#reckonedAt < at && at <= this.#other.leadsUntil(this.#present);
+    const inTime = this.#other.isWell && (this.#lateMs >= this.#limitMs || at <= this.#other.leadsUntil(this.#present));
     return Math.min(inTime ? at : Infinity, this.#renewAt);
   }
 
