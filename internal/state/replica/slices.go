@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 
 	"kestrel/chain"
@@ -11,6 +12,7 @@ import (
 type Slices struct {
 	blocks *Blocks
 	cuts   recall[sliced]
+	past   pastHomes
 }
 
 // sliced is a partial block in slices, with the homes after it.
@@ -56,6 +58,11 @@ func (s *Slices) slice(f *chain.Frame) (*sliced, error) {
 		if err != nil {
 			return nil, err
 		}
+		if f.Header.Seq >= s.blocks.published.Load().first() {
+			s.past.forgetBefore(s.Oldest())
+		} else if final, err := s.blocks.Header(f.Header.Seq); err == nil && final.Hash == f.Header.Hash { // It may have been revoked.
+			s.past.keep(f.Header.Seq, after)
+		}
 		return &sliced{*cut, after}, nil
 	})
 }
@@ -70,7 +77,7 @@ func (s *Slices) homesBefore(h *chain.Header) (*slicing.Directory, error) {
 	case parent >= v.first():
 		return v.entry(parent).homes, nil
 	}
-	if homes, known := v.entry(v.first()).homes.Before(h.Seq-1, s.blocks.sideBySide); known {
+	if homes, known := cmp.Or(s.past.nearest(h.Seq-1), v.entry(v.first()).homes).Before(h.Seq-1, s.blocks.sideBySide); known {
 		return homes, nil
 	}
 	return nil, fmt.Errorf("the homes before partial block %d: %w", h.Seq, ErrPruned)
