@@ -32,6 +32,7 @@ type Watcher struct {
 
 	mu       sync.Mutex
 	arrivals []Wait
+	arrived  chan struct{}
 
 	// Only Run touches these. locked is the seq of the lock at the last sweep.
 	waits  []Wait
@@ -40,7 +41,7 @@ type Watcher struct {
 
 // NewWatcher returns a Watcher that has yet to Run. Every wait ends while current reports false.
 func NewWatcher(index *Index, current func() bool) *Watcher {
-	return &Watcher{index: index, current: current, locked: index.blocks.Tips().Locked.Seq}
+	return &Watcher{index: index, current: current, arrived: make(chan struct{}, 1), locked: index.blocks.Tips().Locked.Seq}
 }
 
 // Add hands the wait's search over, until its Wake.
@@ -52,6 +53,10 @@ func (w *Watcher) Add(wait Wait) {
 		wait.Wake()
 	default:
 		w.arrivals = append(w.arrivals, wait)
+		select {
+		case w.arrived <- struct{}{}:
+		default:
+		}
 	}
 }
 
@@ -60,10 +65,16 @@ func (w *Watcher) Run(ctx context.Context) {
 	for ctx.Err() == nil {
 		changed := w.index.blocks.Changed()
 		w.sweep(changed)
+		// With no wait to look after, it sleeps until one comes.
+		due, arrived := (<-chan time.Time)(nil), w.arrived
+		if len(w.waits) > 0 {
+			due, arrived = time.After(sweepInterval), nil
+		}
 		select {
 		case <-ctx.Done():
 		case <-changed:
-		case <-time.After(sweepInterval):
+		case <-due:
+		case <-arrived:
 		}
 	}
 }

@@ -21,6 +21,7 @@ type sealWait struct {
 type sealWaits struct {
 	mu       sync.Mutex
 	arrivals []sealWait
+	arrived  chan struct{}
 
 	// Only run touches these.
 	waiting []sealWait
@@ -31,6 +32,10 @@ func (ws *sealWaits) add(w sealWait) {
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
 	ws.arrivals = append(ws.arrivals, w)
+	select {
+	case ws.arrived <- struct{}{}:
+	default:
+	}
 }
 
 // run ends with the context, once it has answered those that still wait.
@@ -51,9 +56,16 @@ func (ws *sealWaits) run(ctx context.Context, s *server) {
 		} else if stopping {
 			return
 		}
+		tick, arrived := clock.C, ws.arrived
+		if len(ws.waiting) == 0 {
+			tick = nil // a ticker that nobody waits for wakes nothing
+		} else {
+			arrived = nil // The next tick is soon enough.
+		}
 		select {
 		case <-changed:
-		case <-clock.C:
+		case <-tick:
+		case <-arrived:
 		case <-ctx.Done():
 		}
 	}

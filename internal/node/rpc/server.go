@@ -103,6 +103,7 @@ func newServer(ctx context.Context, c Config) *server {
 	s.paths, s.bodies = make(limit.Semaphore, mostPaths), make(limit.Semaphore, mostBodies)
 	s.sends.Now, s.sends.Final = s.slot, func() chain.Slot { return s.Replica.Tip(chain.Final).Slot }
 	s.floods = newFloodShare(c.Role)
+	s.sealWaits.arrived = make(chan struct{}, 1)
 	s.backlogs.Limit = int64(c.Limits.TotalBacklogBytes)
 	s.connections, s.room, s.ethereum = newConnections(c.Limits, &s.backlogs, c.Access.List != nil), newWaitingRoom(s), newEthereum(s)
 	s.guard = newGuard(c.Access, c.Limits, &s.backlogs)
