@@ -13,7 +13,7 @@ import (
 )
 
 // So many sliced nodes run as they are deployed, each in its own process with its own folder. The others run crowdSize to a process, and in memory.
-const soloSliced, crowdSize = 2, 250
+const soloSliced, crowdSize = 2, 125
 
 // A SlicedNode follows one home from two read nodes.
 type SlicedNode struct {
