@@ -117,6 +117,11 @@ func (n *slicedNode) pull(f *slicedFeed) error {
 			return err
 		}
 	}
+	if end := f.source.Ending().End(); end != nil {
+		if err := n.replica.Ending().Take(end.Notice); err != nil {
+			return err
+		}
+	}
 	full := slicefeed.NewFull(f.source.Reader, nil)
 	step, ok := f.source.Feed.Next(f.cursor)
 	if !n.replica.HasBegun() || ok && step.Type == api.EventReset {

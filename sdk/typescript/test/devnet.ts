@@ -48,6 +48,7 @@ export class Devnet {
   readonly folder = mkdtempSync(join(tmpdir(), "kestrel-sdk-"));
   validators: string[] = [];
   readers: string[] = [];
+  sliced: string[] = [];
   dashboard = "";
   index = "";
   indexTokenFile = "";
@@ -78,12 +79,13 @@ export class Devnet {
     ];
     this.kestrel = this.build("cmd/kestrel");
     this.#program = new Program(this.kestrel, "devnet", "--json", ...shape);
-    const { validators, readers, dashboard, index, index_token_file, eth_key, eth_chain_id } = JSON.parse(
+    const { validators, readers, sliced, dashboard, index, index_token_file, eth_key, eth_chain_id } = JSON.parse(
       await this.#program.line(),
     );
     Object.assign(this, {
       validators,
       readers,
+      sliced,
       dashboard,
       index,
       indexTokenFile: index_token_file,
