@@ -173,7 +173,7 @@ groups:
         labels: {severity: page}
         annotations: {summary: "The disk of {{ $labels.instance }} will be full within a day."}
       - alert: KestrelFalseData
-        expr: increase(kestrel_rejected_messages_total[10m]) > 0 or increase(kestrel_relay_lies_total[10m]) > 0 or increase(kestrel_relay_false_outcomes_total[10m]) > 0 or increase(kestrel_sliced_lies_total[10m]) > 0
+        expr: increase(kestrel_rejected_messages_total[10m]) > 0 or increase(kestrel_relay_lies_total[10m]) > 0 or increase(kestrel_relay_false_outcomes_total[10m]) > 0
         labels: {severity: ticket}
         annotations: {summary: "Another node sent {{ $labels.instance }} false data. The log names it."}
       - alert: KestrelCertificateExpiring

@@ -118,6 +118,9 @@ func (r *nodeReport) row() string {
 	if r.AsOf.Stale {
 		state[0] = "stale: " + r.Reason
 	}
+	if r.Role == api.RoleSliced {
+		role = "sliced node"
+	}
 	if r.Role == api.RoleValidator {
 		if role = "validator"; r.Key != nil {
 			role = fmt.Sprint("validator ", r.Lane)

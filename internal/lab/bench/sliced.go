@@ -55,7 +55,7 @@ func (r *run) meterSliced(ctx context.Context) *SlicedCost {
 	}
 }
 
-var slicedCounter = regexp.MustCompile(`(?m)^kestrel_sliced_(\w+)_total (\S+)$`)
+var slicedCounter = regexp.MustCompile(`(?m)^kestrel_(?:sliced|relay)_(\w+)_total (\S+)$`)
 
 func slicedCounters(ctx context.Context, node *devnet.Node) map[string]float64 {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)

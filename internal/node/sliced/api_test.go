@@ -230,3 +230,27 @@ func TestAParentsFalseAnswersAreCaught(t *testing.T) {
 		}
 	})
 }
+
+func TestSendsCostTheParentNoMoreThanTheyWouldFromAWallet(t *testing.T) {
+	test(t, func(f *fixture) {
+		var strict string
+		f.BetweenSteps(func() { strict = f.Serve(f.NewNode(replica.Options{}), rpc.Limits{SourceRate: 200}).URL })
+		n := f.start(func(c *Config) { c.Parents = []string{strict} }, keeper).current()
+		send := func(payment *chain.Payment) (answer api.Payment) {
+			if err := n.call(api.MethodSend, api.SendParams{Payment: payment.Append(nil)}, &answer); err != nil {
+				f.Fatal(err)
+			}
+			return answer
+		}
+		var last chain.Payment
+		for range 50 {
+			if last = f.Signed(f.purchase(shopper, stranger))[0]; send(&last).State != api.StateAccepted {
+				f.Fatal("a send was not accepted")
+			}
+		}
+		time.Sleep(2 * time.Second)
+		if again := send(&last); again.State != api.StateFinal || again.Receipt.ID != last.ID || again.Proof != nil {
+			f.Fatalf("sent again: %+v", again)
+		}
+	})
+}

@@ -70,14 +70,20 @@ func (q *question) ask(ctx context.Context, params any) (any, error) {
 	panic(fmt.Sprintf("sliced: no question takes %T", params))
 }
 
-// dated makes a call, and returns once the node's own chain has the position that the answer reflects.
+// dated makes a call, and dates its answer.
 func (q *question) dated(ctx context.Context, method string, params, result any, asOf *api.AsOf) error {
 	if err := q.call(ctx, method, params, result); err != nil {
 		return err
 	}
+	return q.date(ctx, asOf)
+}
+
+// date makes a parent's as_of the node's own, once its chain has that position.
+func (q *question) date(ctx context.Context, asOf *api.AsOf) error {
 	if err := q.await(ctx, asOf.Position); err != nil {
 		return err
 	}
+	asOf.Slow = false
 	asOf.Stale = asOf.Stale || !q.current() || asOf.Position.Seq+oldestAnswer < q.chain.Tip(chain.Final).Seq
 	return nil
 }
@@ -110,7 +116,7 @@ func (q *question) send(ctx context.Context, p api.SendParams) (*api.Payment, er
 	}
 	var answer api.Payment
 	proof := p.Proof
-	p.Proof = true
+	p.Proof = p.Wait != 0 // Without a wait, it would count as fifty sends against this node's rate.
 	if err := q.call(ctx, api.MethodSend, &p, &answer); err != nil {
 		return nil, err
 	}
@@ -118,10 +124,12 @@ func (q *question) send(ctx context.Context, p api.SendParams) (*api.Payment, er
 		asOf := api.AsOf{Stale: !q.current(), Position: q.chain.Tip(chain.Provisional).Position()}
 		return &api.Payment{ID: payment.ID, State: api.StateAccepted, Acceptance: answer.Acceptance, AsOf: asOf}, nil
 	}
-	if err := q.await(ctx, answer.AsOf.Position); err != nil {
+	if !p.Proof { // It has been settled before.
+		return q.payment(ctx, api.PaymentParams{ID: payment.ID, Proof: proof, IgnoreParents: true})
+	}
+	if err := q.date(ctx, &answer.AsOf); err != nil {
 		return nil, err
 	}
-	answer.AsOf.Stale = answer.AsOf.Stale || !q.current()
 	return &answer, q.checkPurchase(ctx, &answer, &api.PaymentParams{ID: payment.ID, Proof: proof, IgnoreParents: true})
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"time"
 
 	"kestrel/api"
@@ -31,7 +32,10 @@ const (
 	gapPatience = 3 * time.Second
 )
 
-var errGap = errors.New("it lacks the history that this node needs, which another parent may have")
+var (
+	errGap    = errors.New("it lacks the history that this node needs, which another parent may have")
+	errSilent = fmt.Errorf("nothing has come from it for %v", deadAfter)
+)
 
 // follow takes one parent's feed until the context ends.
 func (n *node) follow(ctx context.Context, p *parent) {
@@ -97,7 +101,9 @@ func (n *node) takeFeed(ctx context.Context, p *parent) error {
 	for counted := 0; err == nil; counted = conn.Received() {
 		var message any
 		if message, err = conn.Next(); err != nil {
-			p.hangUp()
+			if p.hangUp(); !p.heard.Within(deadAfter) && errors.Is(err, net.ErrClosed) {
+				return errSilent
+			}
 			return err
 		}
 		p.heard.Note()

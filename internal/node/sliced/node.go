@@ -86,7 +86,7 @@ func newNode(config *Config, disk *store.Store, writer *replica.SlicedWriter, me
 		dialling: client.Config{TLS: config.TLS, Token: config.Token, DialContext: transport.OrOS(config.Net).Dialer(nil)},
 		received: counter("kestrel_sliced_received_bytes_total", "Bytes that the parents' feeds have brought."),
 		receipts: counter("kestrel_sliced_receipts_total", "Receipts in the partial blocks that the node has taken."),
-		lies:     counter("kestrel_sliced_lies_total", "Times that a parent was caught omitting or altering something."),
+		lies:     counter("kestrel_relay_lies_total", "Times that a parent was caught omitting or altering something."),
 	}
 	for _, url := range config.Parents {
 		n.parents = append(n.parents, &parent{url: url, dialling: make(chan struct{}, 1)})

@@ -73,7 +73,7 @@ func TestALyingParentIsCaughtAndTwoMakeTheNodeStaleButNeverWrong(t *testing.T) {
 		f.faults[0].On.Store(true)
 		for lies := range 4 { // one of each kind
 			b.await(f.sell())
-			if got := f.metric(n.URL, "kestrel_sliced_lies_total"); got != float64(lies+1) {
+			if got := f.metric(n.URL, "kestrel_relay_lies_total"); got != float64(lies+1) {
 				f.Fatalf("the node has caught %v of %d lies", got, lies+1)
 			}
 			time.Sleep(2 * liarRest)
@@ -228,6 +228,30 @@ func TestTheNodeLearnsOfTheEnd(t *testing.T) {
 		}
 		f.eventually("the node knows of the end", func() bool { return n.status().Ended })
 		f.wantCode(n.call(api.MethodPayment, api.PaymentParams{ID: f.sell()}, nil), api.CodeEnded)
+	})
+}
+
+func TestAfterTheEndATillLearnsWhatTheSuccessorHasKept(t *testing.T) {
+	test(t, func(f *fixture) {
+		n := f.start(nil, keeper).current()
+		kept := must(f.client(n.URL).Await(f.Context(), f.sell(), chain.Final))
+		f.BetweenSteps(func() {
+			successor := f.SuccessorAt(f.Proposer.Head().Header) // which is not locked yet
+			for _, parent := range f.Nodes {
+				parent.SetHealth(true, true)
+				if err := parent.Succeed(successor); err != nil {
+					f.Fatal(err)
+				}
+			}
+		})
+		f.eventually("the node knows the successor", func() bool { return n.status().Successor != chain.Hash{} })
+		var answer api.Payment
+		if err := n.call(api.MethodPayment, api.PaymentParams{ID: kept.ID, AfterEnd: true}, &answer); err != nil || answer.State != api.StateFinal {
+			f.Fatal(answer, err)
+		}
+		if time.Sleep(time.Second); f.metric(n.URL, "kestrel_relay_lies_total") != 0 {
+			f.Fatal("the node takes the lock of the successor's base for a lie")
+		}
 	})
 }
 
