@@ -84,7 +84,8 @@ func (l *Load) openSlicedShops(ctx context.Context) error {
 		l.sliced.shops = append(l.sliced.shops, s)
 		l.talkers.run(s.handleArrivals)
 		l.talkers.run(func(ctx context.Context) {
-			for again := true; again; again = wait.For(ctx, retryInterval) {
+			// Thousands that came back every few milliseconds would keep the nodes from catching up.
+			for again := true; again; again = wait.For(ctx, retryInterval+rand.N(time.Duration(len(nodes))*time.Millisecond/2)) {
 				s.subscriber.visit(ctx, n)
 			}
 		})

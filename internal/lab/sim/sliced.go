@@ -185,7 +185,8 @@ func (n *slicedNode) serveShop() {
 		n.shop, n.shopHas = n.replica.Feed.Start(), w.record.find(n.replica.Final().Header.Hash)
 	}
 	for step, ok := n.replica.Feed.Next(n.shop); ok; step, ok = n.replica.Feed.Next(n.shop) {
-		p, good := w.record.find(step.Position.Hash), false
+		p := w.record.find(step.Position.Hash)
+		var good bool
 		switch step.Type {
 		case api.EventPartial:
 			good, n.shopHas = p.parent == n.shopHas && n.finds(step.Frame), p
