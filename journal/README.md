@@ -99,6 +99,7 @@ Bugs have [a journal of their own](bugs/README.md).
 | [passkeys](passkeys.md) | A P-256 key endorses a one-off send key, so a tap needs one prompt. What a fifth of such payers cost. |
 | [typos-in-addresses](typos-in-addresses.md) | Where the commands print checksums, and when they ask before paying. |
 | **Read nodes and clients** | |
+| [sliced-nodes](sliced-nodes.md) | A node for tills follows only its homes, from two parents at once, and checks what it must ask them. |
 | [keeping-strangers-out](keeping-strangers-out.md) | Bearer tokens with their own limits, and gossip only within trusted networks. |
 | [relay-tree](relay-tree.md) | How the tree forms, repairs itself, and knows that it is stale. |
 | [hostile-upstreams](hostile-upstreams.md) | Whatever sizes a read node's work is signed or bounded, and no upstream can keep it from its seeds. |
