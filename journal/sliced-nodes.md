@@ -27,7 +27,7 @@ One node, in its own process, with two parents. The first row is from a busy sha
 | 4 validators at 100,000 a second, three runs | 56 to 62 | 0.017 to 0.020 | 76 to 77 | 0.54 to 0.59 |
 
 The aim was 0.02 cores, 64 MiB and 1 Mbit/s for 750 shops, which have about 16 receipts a second. Memory misses it: 51 MiB are pages of the program's file, which holds every other kind of node too.
-Signatures are 40% of the processor time. Forty validators and a full load together were not measured.
+Signatures are over a third of the processor time. Forty validators and a full load together were not measured.
 
 A hub of 250 homes took 183 to 191 bytes for each receipt, from one parent. A fifth of 100,000 payments a second is then 30 Mbit/s, against the 19 of the prototype. It was not run behind a thin link.
 
