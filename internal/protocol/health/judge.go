@@ -140,10 +140,10 @@ func (m *Monitor) Relays() (able [chain.MaxValidators]bool) {
 // QueuedLately reports whether our sub-blocks have had to queue on their way to a peer, within about a rotation of proposers.
 func (m *Monitor) QueuedLately(v chain.Validator) bool { return m.env.Now < m.progress[v].queuedUntil }
 
-// Responsive reports whether a peer hears us, does not limp, and its heartbeats come about as promptly as most validators'.
+// Responsive reports whether a peer hears us, and its heartbeats come about as promptly as most validators'.
 func (m *Monitor) Responsive(v chain.Validator) bool {
 	p := &m.Peers[v]
-	return p.Live && !p.Deaf && !p.Limps && !m.quiet(v, m.env.Now) && p.queue <= m.queue+slowMargin
+	return p.Live && !p.Deaf && !m.quiet(v, m.env.Now) && p.queue <= m.queue+slowMargin
 }
 
 // Lags reports whether a peer is behind the end of our log, limps or has been away lately, and so has probably missed what we have.

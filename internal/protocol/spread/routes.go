@@ -52,6 +52,8 @@ const (
 	Absent Role = iota
 	// Laggard is one that needs the sub-block, but whose own messages are late or missing.
 	Laggard
+	// Limping is one that needs it, and would pass it on late now and then, because its host stalls.
+	Limping
 	// Listener is one that needs it, and may be too busy to pass it on.
 	Listener
 	// Relay is one that needs it, and can pass it on.
@@ -158,12 +160,35 @@ func (r *Router) Routes(now time.Duration, roles []Role, budget Budget) (routes 
 		group := r.groups[(i+int(r.self)*len(r.groups)/len(roles))%len(r.groups)]
 		members := slices.DeleteFunc(slices.Clone(group), func(v chain.Validator) bool { return roles[v] == Absent || roles[v] == Proposer })
 		// Even a poor relay is used. A full link makes all behind it look poor, and a copy for each would fill it eight times over.
-		if len(members) > 0 {
-			at := slices.Index(members, r.chooseRelay(members, roles))
-			routes = append(routes, Route{members[at], slices.Concat(members[at+1:], members[:at])})
+		for _, part := range partOffLimping(members, roles) {
+			if len(part) > 0 {
+				at := slices.Index(part, r.chooseRelay(part, roles))
+				routes = append(routes, Route{part[at], slices.Concat(part[at+1:], part[:at])})
+			}
 		}
 	}
 	return routes
+}
+
+// partOffLimping has the members that limp relay for each other, if they are over a third of a group. The rest would otherwise fill their links with those turns.
+func partOffLimping(members []chain.Validator, roles []Role) (parts [2][]chain.Validator) {
+	limping := 0
+	for _, v := range members {
+		if roles[v] == Limping {
+			limping++
+		}
+	}
+	if limping < 2 || 3*limping <= len(members) {
+		return [2][]chain.Validator{members}
+	}
+	for _, v := range members {
+		if roles[v] > Limping {
+			parts[0] = append(parts[0], v)
+		} else {
+			parts[1] = append(parts[1], v)
+		}
+	}
+	return parts
 }
 
 // chooseRelay returns the member whose turn it is, among the most able ones that lie on the way to the others.

@@ -41,7 +41,7 @@ func allRelays(n int) []Role { return append([]Role{Absent}, slices.Repeat([]Rol
 func TestEveryValidatorThatIsThereGetsExactlyOneCopy(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		places := rapid.SliceOfN(rapid.IntRange(0, 600), 1, 50).Draw(t, "places")
-		roles := rapid.SliceOfN(rapid.SampledFrom([]Role{Absent, Laggard, Listener, Relay, Relay, Proposer}), len(places), len(places)).Draw(t, "roles")
+		roles := rapid.SliceOfN(rapid.SampledFrom([]Role{Absent, Laggard, Limping, Limping, Listener, Relay, Relay, Proposer}), len(places), len(places)).Draw(t, "roles")
 		roles[0] = Absent
 		got := make([]int, len(places))
 		for _, route := range routerAt(places).Routes(0, roles, Budget{rapid.IntRange(0, 50).Draw(t, "copies"), rapid.Bool().Draw(t, "one per region")}) {
@@ -82,6 +82,26 @@ func TestABusyLaneSendsFewCopiesAndTheRelaysTakeTurns(t *testing.T) {
 	for v, count := range sent {
 		if places[v] <= 60 && count > 34 {
 			t.Errorf("the connection to validator %d carries %d of 100 sub-blocks", v, count)
+		}
+	}
+}
+
+func TestASteadyValidatorNeitherWaitsForOneThatLimpsNorTakesAllItsTurns(t *testing.T) {
+	places := append([]int{0}, slices.Repeat([]int{60}, MaxGroup)...)
+	for limping := range MaxGroup {
+		r, roles, passedOn := routerAt(places), allRelays(len(places)), make([]int, len(places))
+		copy(roles[1:], slices.Repeat([]Role{Limping}, limping))
+		const subBlocks = 840
+		for range subBlocks {
+			for _, route := range r.Routes(0, roles, Budget{Copies: 1, OnePerRegion: true}) {
+				passedOn[route.To] += len(route.Onward)
+				if roles[route.To] == Limping && slices.ContainsFunc(route.Onward, func(v chain.Validator) bool { return roles[v] == Relay }) {
+					t.Fatalf("%v, with the roles %v", route, roles)
+				}
+			}
+		}
+		if slices.Max(passedOn) > subBlocks*3/2 {
+			t.Errorf("while %d limp, they pass on %v", limping, passedOn)
 		}
 	}
 }
