@@ -36,6 +36,18 @@ func measure(m *flows, live, odd int, report Report, received uint64) (Report, L
 	return m.measure(time.Second, 7, local{Speed: 1e6}, peers)
 }
 
+func TestTheChainDoesNotWaitForThoseThatLimp(t *testing.T) {
+	for limping, needed := range map[int]int{0: 30, 4: 27, 13: 21, 29: 21} {
+		live := make([]peerLoad, 40)
+		for i := range limping {
+			live[i].limps = true
+		}
+		if got := flowsOf().countNeeded(live); got != needed {
+			t.Errorf("while %d limp, it needs %d", limping, got)
+		}
+	}
+}
+
 func TestTheChainWaitsForThreeQuartersOfTheLive(t *testing.T) {
 	const usual = 600 * ms
 	busy, returning := Report{Backlog: time.Second}, Report{Backlog: time.Second, Recovering: true}
