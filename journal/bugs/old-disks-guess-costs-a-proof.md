@@ -24,3 +24,7 @@ The seed has since come to tell another story, and passes. The wait itself has n
 `TestKnownIssueAValidatorThatCaughtUpByHistoryMustRejoinInTheNextEpoch` and `TestKnownIssueAnOldDisksGuessCostsAProofIfTooFewVouchForIt` show the two waits.
 
 **Since then,** [anchors](../anchors.md#what-became-of-the-known-issues) have cured what was left open, and its test asserts the cure under another name.
+
+Without anchors it is still open, and seed 1189 of the simulator met it at one commit: a validator on a very early backup held unfinished incarnations of two sound ones, and both gave up their proofs.
+Two cures were tried. To withhold a guess while any validator is absent also withholds one that is right, which a test forbids. To do so only on a disk that is known to be lost did not cure that seed, since all five were in touch for a moment.
+`TestKnownIssueAnOldDisksGuessCostsAProofWithoutAnchors` stages it.

@@ -38,6 +38,19 @@ func TestKnownIssueRebuiltFoundersBeginASecondChainAndRefillEachOther(t *testing
 	knownissue.Expect(t, "it fetches the second chain", emptied.locked().Seq > 0 && c.header(emptied, 1).Hash != c.header(first, 1).Hash)
 }
 
+func TestKnownIssueAnOldDisksGuessCostsAProofWithoutAnchors(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5)
+	backup := c.backUpAGuess()
+	c.nodes[3].dead, c.nodes[4].dead = true, true
+	c.start(1, backup)
+	sound := c.restartProcess(c.nodes[0])
+	c.run(time.Second)
+	c.expect(sound.election.Sure(), "its marker has not proven its disk")
+	c.run(2 * time.Second)
+	knownissue.Expect(t, "a sound disk counts as an old copy", !sound.election.Sure())
+}
+
 func TestKnownIssueARejoinOnSlowDisksMakesVerdictsLate(t *testing.T) {
 	t.Parallel()
 	const syncTime = 400 * time.Millisecond
