@@ -35,6 +35,8 @@ const (
 	CodeInsufficientFunds
 
 	CodeZeroPayee
+	// CodeBadStamp is for a card's payment that is post-dated, or whose stamp is false.
+	CodeBadStamp
 )
 
 // Something is wrong with the act that a payment carries.
@@ -122,6 +124,7 @@ var Kinds = map[Code]Kind{
 	CodeNonceTooHigh:         {"nonce_too_high", RetryLater},
 	CodeInsufficientFunds:    {"insufficient_funds", RetryLater},
 	CodeZeroPayee:            {"zero_payee", RetryNever},
+	CodeBadStamp:             {"bad_stamp", RetryNever},
 	CodeActUnauthorized:      {"act_unauthorized", RetryNever},
 	CodeActVersionUsed:       {"act_version_used", RetryNever},
 	CodeActTooEarly:          {"act_too_early", RetryLater},

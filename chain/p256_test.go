@@ -170,7 +170,7 @@ func TestTheRulesOfWebAuthn(t *testing.T) {
 		// A wallet of another make may send what ours refuses.
 		assertion := c.assert(p.Challenge(p.Key))
 		tail := assertion.ClientDataJSON[len(clientDataStart(Hash{})):]
-		p.Endorse(Endorsement{sampleP256Key, must(ParseP256Signature(assertion.Signature)), &envelope{assertion.AuthenticatorData, tail}}, sampleSendKey)
+		p.Endorse(Endorsement{Key: sampleP256Key, Signature: must(ParseP256Signature(assertion.Signature)), envelope: &envelope{assertion.AuthenticatorData, tail}}, sampleSendKey)
 		encoded := p.Append(nil)
 		read, unreadable := Decode[Payment](encoded)
 		if accepted := unreadable == nil && read.Verify() && len(encoded) <= SizeLimit(encoded); accepted != c.valid || (err == nil) != c.valid {

@@ -93,6 +93,8 @@ type Rules struct {
 	NoRestarts bool
 	// Slices says that accounts can have homes, and that a [Header.Extension] commits to the slices of the receipts.
 	Slices bool
+	// Cards says that a P-256 key can sign as a card, with a [Stamp].
+	Cards bool
 	// KnowsAnchors says that a build with this version can read in a peer's status that it has an anchor. It is no rule of the chain.
 	KnowsAnchors bool
 	// KnowsStalls says the same of the share of its time that the peer loses.
@@ -171,6 +173,7 @@ func version5(r *Rules) {
 	r.SettableRecordLimit = true
 	r.NoRestarts = true
 	r.Slices = true
+	r.Cards = true
 	r.KnowsAnchors = true
 	r.KnowsStalls = true
 	r.KnowsHints = true

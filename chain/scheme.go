@@ -28,7 +28,7 @@ type Scheme struct {
 }
 
 // The functions take payments by value because a pointer that is passed to one would move its payment to the heap.
-var schemes = []*Scheme{&ed25519Scheme, &transferScheme, &actScheme, &ethereumScheme, &p256Scheme, &webAuthnScheme}
+var schemes = []*Scheme{&ed25519Scheme, &transferScheme, &actScheme, &ethereumScheme, &p256Scheme, &webAuthnScheme, &cardScheme}
 
 func schemeWithCode(code uint8) *Scheme {
 	for _, scheme := range schemes {

@@ -39,6 +39,7 @@ func endorsedScheme(code uint8, envelopeSize int) Scheme {
 		readBody: func(d *Decoder, p *Payment) {
 			endorsement := readEndorsement(d, code)
 			p.readSigned(d)
+			d.Require(code != cardCode || p.isForCards(), ErrNotForCards.Error())
 			p.credential = endorsement.credential()
 			p.identify(endorsement.Key.Address())
 		},
@@ -67,6 +68,8 @@ type Endorsement struct {
 	Signature P256Signature
 	// envelope is set for a passkey.
 	envelope *envelope
+	// stamp is set for a card.
+	stamp *Stamp
 }
 
 // Endorsement checks that an assertion answers the challenge and keeps WebAuthn's rules. It does not check the signature.
@@ -76,7 +79,7 @@ func (a *Assertion) Endorsement(key P256Key, challenge Hash) (Endorsement, error
 		return Endorsement{}, err
 	}
 	signature, err := ParseP256Signature(a.Signature)
-	return Endorsement{key, signature, &envelope}, err
+	return Endorsement{Key: key, Signature: signature, envelope: &envelope}, err
 }
 
 // Endorse completes what [Purchase.Unsigned] returned. One endorsement serves every lane and nonce.
@@ -95,6 +98,9 @@ func (e Endorsement) credential() string {
 	if e.envelope != nil {
 		credential[0] = webAuthnCode
 		credential = e.envelope.append(credential)
+	} else if e.stamp != nil {
+		credential[0] = cardCode
+		credential = append(credential, e.stamp[:]...)
 	}
 	return string(credential)
 }
@@ -108,14 +114,21 @@ func (e Endorsement) message(challenge *Hash) []byte {
 	if e.envelope != nil {
 		return e.envelope.message(*challenge)
 	}
+	if e.stamp != nil {
+		return new(e.stamp.message(*challenge))[:]
+	}
 	return challenge[:]
 }
 
 func readEndorsement(d *Decoder, code uint8) (e Endorsement) {
 	d.Fill(e.Key[:])
 	d.Fill(e.Signature[:])
-	if code == webAuthnCode {
+	switch code {
+	case webAuthnCode:
 		e.envelope = new(readEnvelope(d))
+	case cardCode:
+		e.stamp = new(Stamp)
+		d.Fill(e.stamp[:])
 	}
 	return e
 }

@@ -36,6 +36,7 @@ func (s *sample) version5Vectors() object {
 		"payouts":       s.payoutVectors(),
 		"fences":        s.fenceVectors(),
 		"keep_only":     s.keepOnlyVector(),
+		"cards":         s.cardVectors(),
 		"homes":         s.homeVectors(),
 		"absence":       s.absenceVectors(),
 		"place":         object{"seq": 7, "index": 262_143, "encoded": Bytes(AppendPlace(nil, 7, 262_143))},

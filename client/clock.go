@@ -113,6 +113,7 @@ func (p *pool) takeTime(ctx context.Context, l *link, status *api.Status, asked 
 		p.clock.prove(latest.Anchor.Headers[0].Slot.Start())
 	}
 	p.clock.set(told, asked)
+	p.noteStamp(status)
 	p.liveLanes.Store(&[3]chain.Validator{status.Lane, status.Proposer, status.NextProposer})
 	return nil
 }

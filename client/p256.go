@@ -14,7 +14,7 @@ import (
 // NewPasskey returns a [Signer] that calls assert once for each purchase. Pass the challenge to the
 // platform's WebAuthn, and require user verification. The call may block until the user has answered.
 func NewPasskey(key chain.P256Key, assert func(challenge []byte) (chain.Assertion, error)) Signer {
-	return &p256Signer{account: key.Address(), endorse: func(challenge chain.Hash) (chain.Endorsement, error) {
+	return &p256Signer{account: key.Address(), endorse: func(_ chain.Payment, challenge chain.Hash) (chain.Endorsement, error) {
 		assertion, err := assert(new(challenge)[:])
 		if err != nil {
 			return chain.Endorsement{}, err
@@ -28,9 +28,9 @@ func newP256Signer(signer crypto.Signer, public *ecdsa.PublicKey) (Signer, error
 	if err != nil {
 		return nil, err
 	}
-	return &p256Signer{account: key.Address(), endorse: func(challenge chain.Hash) (chain.Endorsement, error) {
+	return &p256Signer{account: key.Address(), endorse: func(terms chain.Payment, challenge chain.Hash) (chain.Endorsement, error) {
 		hash := sha256.Sum256(challenge[:])
-		der, err := signer.Sign(rand.Reader, hash[:], crypto.SHA256)
+		der, err := askKey(signer, terms, hash[:], crypto.SHA256)
 		if err != nil {
 			return chain.Endorsement{}, err
 		}
@@ -59,7 +59,7 @@ func mayPrompt(key Signer) bool {
 // A p256Signer asks its key once for each purchase, however many lanes and calls send that.
 type p256Signer struct {
 	account chain.Address
-	endorse func(challenge chain.Hash) (chain.Endorsement, error)
+	endorse func(terms chain.Payment, challenge chain.Hash) (chain.Endorsement, error)
 	// asked maps each recent question to a function that waits for its consent.
 	asked sync.Map
 }
@@ -102,11 +102,16 @@ func consentLifetime(payment *chain.Payment) time.Duration {
 	return chain.MaxLifetime
 }
 
-func (s *p256Signer) ask(payment chain.Payment) (consent, error) {
+func newSendKey() chain.PrivateKey {
 	var seed [32]byte
 	_, _ = rand.Read(seed[:]) // It never fails.
-	sendKey := chain.NewKey(seed)
-	endorsement, err := s.endorse(payment.Challenge(sendKey.Public()))
+	return chain.NewKey(seed)
+}
+
+func (s *p256Signer) ask(payment chain.Payment) (consent, error) {
+	sendKey := newSendKey()
+	payment.Key = sendKey.Public()
+	endorsement, err := s.endorse(payment, payment.Challenge(payment.Key))
 	if err != nil {
 		return consent{}, err
 	}

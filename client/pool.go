@@ -40,6 +40,8 @@ type pool struct {
 	seals   sealCache
 	// liveLanes are the nearest lane and the two proposers, by the latest status that set the clock.
 	liveLanes atomic.Pointer[[3]chain.Validator]
+	// stamp is from that status too.
+	stamp atomic.Pointer[datedStamp]
 
 	mu    sync.Mutex
 	links []*link // by URL; nil until used

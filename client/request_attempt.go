@@ -16,6 +16,10 @@ import (
 // For a request that lasts under a minute, the same payer gets the same purchase until this client has seen that declined. For a longer one
 // each call makes a new attempt, and once one is paid the others are declined. For a reusable one, each call makes a new payment.
 func (c *Client) PurchaseFor(ctx context.Context, request chain.Request, payer chain.Address) (Purchase, error) {
+	return c.purchaseFor(ctx, request, payer, chain.DefaultLifetime)
+}
+
+func (c *Client) purchaseFor(ctx context.Context, request chain.Request, payer chain.Address, lifetime time.Duration) (Purchase, error) {
 	if c.parents.of(request.ChainID) != nil && !request.IsLasting() && !request.IsReusable() {
 		terms, err := request.Attempt(chain.Attempt{Payer: payer})
 		return Purchase{ChainID: request.ChainID, Purchase: terms}, err
@@ -24,7 +28,7 @@ func (c *Client) PurchaseFor(ctx context.Context, request chain.Request, payer c
 		if a.Fence == 0 && (a.Retry > 0 || request.Open || request.IsLasting() || request.IsReusable()) {
 			a.Fence = c.FenceFor(ctx, request, payer)
 		}
-		if purchase, err := c.attempt(ctx, request, a, chain.DefaultLifetime); err != nil || !c.guards(request) || !c.nodes.declines.has(purchase.ID()) {
+		if purchase, err := c.attempt(ctx, request, a, lifetime); err != nil || !c.guards(request) || !c.nodes.declines.has(purchase.ID()) {
 			return purchase, err
 		}
 	}

@@ -60,7 +60,7 @@ func LoadKey(path string) (chain.PrivateKey, error) { return keyfile.Load(path) 
 var ErrSigner = errors.New("the signer failed")
 
 // NewSigner adapts an Ed25519 or P-256 [crypto.Signer], which is what libraries for secure chips, hardware modules
-// and key services provide. A P-256 key is asked only once for each purchase.
+// and key services provide. A P-256 key is asked only once for each purchase. To see what it signs, make it a [TermsSigner].
 func NewSigner(key crypto.Signer) (Signer, error) {
 	if public, ok := key.Public().(*ecdsa.PublicKey); ok {
 		return newP256Signer(key, public)
@@ -70,6 +70,21 @@ func NewSigner(key crypto.Signer) (Signer, error) {
 		return nil, fmt.Errorf("a signer needs an Ed25519 or P-256 key, not a %T", key.Public())
 	}
 	return standardSigner{key, chain.PublicKey(public)}, nil
+}
+
+// A TermsSigner is a key for [NewSigner] that will not sign blind. It gets SignTerms in place of Sign.
+type TermsSigner interface {
+	crypto.Signer
+	// SignTerms is shown an unsigned payment, which may be a login, a change of keys or any other kind. It computes the message itself:
+	// Digest() for Ed25519, or for P-256 Challenge(payment.Key), which it signs with SHA-256 and returns in DER.
+	SignTerms(payment chain.Payment) ([]byte, error)
+}
+
+func askKey(key crypto.Signer, terms chain.Payment, digest []byte, hash crypto.Hash) ([]byte, error) {
+	if seeing, ok := key.(TermsSigner); ok {
+		return seeing.SignTerms(terms)
+	}
+	return key.Sign(rand.Reader, digest, hash)
 }
 
 type standardSigner struct {
@@ -82,7 +97,7 @@ func (s standardSigner) Account() chain.Address { return s.public.Address() }
 func (s standardSigner) SignPayment(payment *chain.Payment) error {
 	var signature chain.Signature
 	digest := payment.Digest()
-	signed, err := s.key.Sign(rand.Reader, digest[:], crypto.Hash(0))
+	signed, err := askKey(s.key, *payment, digest[:], 0)
 	copy(signature[:], signed)
 	payment.SetSignature(s.public, signature)
 	return err

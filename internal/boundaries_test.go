@@ -27,6 +27,7 @@ var layers = map[string][]string{
 	"internal/state":       {"chain", "api", "internal/textfile", "internal/table", "internal/dial"},
 	"internal/protocol":    {"chain", "api", "internal/state"},
 	"internal/textfile":    {},
+	"internal/apdu":        {},
 	"internal/wait":        {},
 	"internal/dial":        {},
 	"internal/hsm":         {},
@@ -39,7 +40,7 @@ var layers = map[string][]string{
 	"internal/verdict":     {"chain"},
 	"internal/clienttrace": {"chain", "api"},
 	"internal/transport":   {"chain", "internal/wait", "internal/limit", "internal/dial"},
-	"client":               {"chain", "api", "internal/wait", "internal/redact", "internal/retry", "internal/verdict", "internal/clienttrace", "internal/transport", "internal/dial", "internal/state/keyfile"},
+	"client":               {"chain", "api", "internal/wait", "internal/redact", "internal/retry", "internal/verdict", "internal/clienttrace", "internal/transport", "internal/dial", "internal/state/keyfile", "internal/state/fsync", "internal/apdu"},
 	"internal/node":        {"chain", "api", "internal/apischema", "internal/state", "internal/protocol", "internal/wait", "internal/limit", "internal/redact", "internal/access", "internal/suspend", "internal/version", "internal/transport", "client", "internal/dial"},
 	"internal/index":       {"chain", "api", "internal/apischema", "internal/wait", "internal/limit", "internal/redact", "internal/access", "internal/suspend", "internal/version", "internal/retry", "client", "internal/dial"},
 	"internal/lab":         {"chain", "api", "internal/textfile", "internal/state", "internal/protocol", "internal/wait", "internal/access", "internal/transport", "internal/retry", "internal/clienttrace", "client", "internal/node", "internal/index", "web", "maps", "scenarios"},
@@ -54,7 +55,7 @@ var layers = map[string][]string{
 }
 
 // pure code gets the time, its messages and its disk from its caller, so a simulation can run it.
-var pure = []string{"chain", "api", "internal/state/ancestry", "internal/state/indexrow", "internal/state/ledger", "internal/state/prints", "internal/state/receiptblock", "internal/state/replica", "internal/state/slicing", "internal/protocol", "internal/retry", "internal/verdict"}
+var pure = []string{"chain", "api", "internal/state/ancestry", "internal/state/indexrow", "internal/state/ledger", "internal/state/prints", "internal/state/receiptblock", "internal/state/replica", "internal/state/slicing", "internal/protocol", "internal/retry", "internal/verdict", "internal/apdu"}
 
 var (
 	impureImports = []string{"net", "os", "syscall", "io/fs", "io/ioutil", "context", "crypto/rand", "crypto/tls", "golang.org/x/sys", "golang.org/x/sync"}

@@ -26,6 +26,7 @@ import (
 type WalletCommands struct {
 	Pay        payCommand        `cmd:"" group:"Wallets and shops" help:"Pay, and see the payment become paid, locked and final."`
 	Request    requestCommand    `cmd:"" group:"Wallets and shops" help:"Make the payment request for an order."`
+	Tap        tapCommand        `cmd:"" group:"Wallets and shops" help:"Be a till, and take a simulated card."`
 	Paid       paidCommand       `cmd:"" group:"Wallets and shops" help:"Say whether a payment request is paid."`
 	Receipt    receiptCommand    `cmd:"" group:"Wallets and shops" help:"Wait for a purchase or a request to be paid, and get the proof."`
 	Balance    balanceCommand    `cmd:"" group:"Wallets and shops" help:"Show an account's balance."`

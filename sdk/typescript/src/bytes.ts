@@ -39,6 +39,7 @@ export const Tag = {
   payoutList: 51,
   endorsement: 40,
   login: 41,
+  card: 42,
   tally: 70,
 } as const;
 

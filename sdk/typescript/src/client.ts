@@ -20,6 +20,7 @@ import type {
 } from "./api.js";
 import { bytes32, millionths, toHex } from "./bytes.js";
 import { cancelRequest, checkFences, proveCancelled, withdraw } from "./cancel.js";
+import { type Card, type CardTap, checkTapLife, selectCard, signTap, stampFor, takesCards } from "./card.js";
 import { changeHome, homeOf } from "./home.js";
 import { admitKind, removeKind, setHomeKind } from "./kind-home.js";
 import { WITHDRAWAL, readFence, requestFenceKey } from "./fence.js";
@@ -32,6 +33,7 @@ import {
   NO_ID,
   NoAccountError,
   NoRecordError,
+  OldProtocolError,
   ProofError,
   RpcError,
   StaleError,
@@ -78,6 +80,7 @@ import {
   marksRequest,
   LONGEST_LIFETIME_MS,
   SLOT_MS,
+  PROMPT_LIFETIME_MS,
   PURCHASE_LIFETIME_MS,
   checkPayee,
   checkPayer,
@@ -339,6 +342,31 @@ export class Client {
    * declined as `overtaken` for 90 s after such a decline.
    */
   purchaseFor(request: PaymentRequest, payer: string, fence = 0): Purchase {
+    return this.#purchaseFor(request, payer, fence, PURCHASE_LIFETIME_MS);
+  }
+
+  /**
+   * Has a card sign an attempt at a request, after which the card may leave. It sends nothing: a `CardTill` does that too.
+   * It throws a CardError if it takes no tap, and needs version 5 of the protocol.
+   */
+  async readCard(card: Card, request: PaymentRequest, options: Options = {}): Promise<CardTap> {
+    const sale = readRequest(request);
+    this.#checkChainOf(sale);
+    checkTapLife(sale, await this.time(options));
+    if (!takesCards(this.network)) throw new OldProtocolError("cards need version 5 of the protocol");
+    const holder = await selectCard(card);
+    const attempt = (fence: number) => this.#purchaseFor(sale, holder.account, fence, PROMPT_LIFETIME_MS);
+    const first = attempt(0);
+    const isShared =
+      !sale.since &&
+      !isReusable(sale) &&
+      !sale.open &&
+      purchaseId(first) === purchaseId(purchaseOf(sale, holder.account));
+    const purchase = isShared ? first : attempt(await this.fenceFor(sale, holder.account, options));
+    return signTap(card, holder.key, purchase, stampFor(purchase, this.#nodes.latest));
+  }
+
+  #purchaseFor(request: PaymentRequest, payer: string, fence: number, lifetimeMs: number): Purchase {
     request = readRequest(request);
     if (this.#parentOf(request) && !request.since && !isReusable(request))
       return purchaseOf(request, parseAddress(payer));
@@ -346,7 +374,7 @@ export class Client {
     for (let retry = 0; ; retry++) {
       // Every wallet must begin a brief request for a fixed amount with the same attempt.
       const attempt = { retry, fence: retry > 0 || request.open || request.since || isReusable(request) ? fence : 0 };
-      const purchase = nextAttempt(request, parseAddress(payer), this.#timekeeper.now(), attempt);
+      const purchase = nextAttempt(request, parseAddress(payer), this.#timekeeper.now(), attempt, lifetimeMs);
       if (!isGuarded(this.network, request) || !this.#nodes.declines.has(purchaseId(purchase))) return purchase;
     }
   }

@@ -40,6 +40,20 @@ export class SignerError extends KestrelError {
   override name = "SignerError";
 }
 
+/** No tap was taken, and nothing was sent. */
+export class CardError extends KestrelError {
+  override name = "CardError";
+
+  constructor(
+    /** The card left, refused or answered wrongly; the request expires too soon; or no current node has answered lately. */
+    readonly reason: "card" | "request_ending" | "offline",
+    message: string,
+    options?: ErrorOptions,
+  ) {
+    super(message, options);
+  }
+}
+
 /** A proof does not prove its claim. */
 export class ProofError extends KestrelError {
   override name = "ProofError";

@@ -8,6 +8,8 @@
 export type * from "./api.js";
 export { provesAbsence, verifyAbsence } from "./absence.js";
 export { signMoney, type ActFrame, type MoneyOrder } from "./act.js";
+export { type Card, type CardTap, tapSigner } from "./card.js";
+export { CardTill, type TapEvent, type TapStore } from "./card-till.js";
 export type { Capture } from "./capture.js";
 export { type Hold, holdKey, readHold } from "./hold.js";
 export { homeKey } from "./home.js";
@@ -35,7 +37,7 @@ export { type SaleTerms, saleOf } from "./sale.js";
 export type { Parent } from "./parent.js";
 export { verifyBalance, verifyReceipt } from "./proof.js";
 export { verifySeal } from "./seal-proof.js";
-export { purchaseId, signPayment, signPaymentAsync } from "./purchase.js";
+export { digestOf, purchaseId, signPayment, signPaymentAsync } from "./purchase.js";
 export { recordKey, verifyRecord } from "./records.js";
 export type { Refund } from "./refund.js";
 export { type Payout, PayoutError, type PayoutOptions, type PayoutRow, type RowResult } from "./payout.js";
@@ -51,7 +53,15 @@ export {
   purchaseOf,
   requestId,
 } from "./request.js";
-export { type PasskeyAssertion, type Signer, WebCryptoKey, accountOf, addressOf, onBehalfOf } from "./signer.js";
+export {
+  type PasskeyAssertion,
+  type SignedTerms,
+  type Signer,
+  WebCryptoKey,
+  accountOf,
+  addressOf,
+  onBehalfOf,
+} from "./signer.js";
 export type { Submitted } from "./submission.js";
 export { safeToPayAfresh } from "./verdict.js";
 export { transferId } from "./transfer.js";

@@ -87,6 +87,8 @@ export class Nodes {
   readonly clock = new ChainClock();
   /** The nearest lane and the two proposers, by the latest status that set the clock. */
   liveLanes = [0];
+  /** That status, for a card's stamp. */
+  latest: Pick<Status, "locked" | "slot"> | undefined;
   readonly sales = new OpenSales();
   readonly watches: readonly Watch[];
 
@@ -431,6 +433,7 @@ export class Nodes {
       this.clock.prove(reached);
     }
     this.clock.set(told, asked);
+    this.latest = status;
     this.liveLanes = [status.lane, status.proposer, status.next_proposer];
     return true;
   }

@@ -3,13 +3,13 @@
 import { p256 } from "@noble/curves/nist.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { utf8ToBytes } from "@noble/hashes/utils.js";
-import type { Address, Hex } from "./api.js";
+import type { Address, Hex, Purchase } from "./api.js";
 import { Tag, bytes32, fromHex, hash, join, toHex, u8, varint } from "./bytes.js";
 import { Key } from "./key.js";
 import { type Signer, type PasskeyAssertion, addressOf, exportPublicKey } from "./signer.js";
 import { type SharedAnswer, share } from "./wait.js";
 
-export const [SCHEME_P256, SCHEME_WEBAUTHN] = [6, 7];
+export const [SCHEME_P256, SCHEME_WEBAUTHN, SCHEME_CARD] = [6, 7, 8];
 const [FLAGS_AT, PRESENT_AND_VERIFIED] = [32, 0b101];
 const [MAX_AUTHENTICATOR_DATA, MAX_CLIENT_DATA_TAIL] = [192, 512];
 /** No purchase lives longer, and no login's terms are used for longer. */
@@ -48,17 +48,34 @@ interface Endorsement {
   credential: Uint8Array;
 }
 
+/** Stands in for a card that has left. It can sign only the purchase that the card has endorsed. */
+export class AbsentCard implements Signer {
+  constructor(
+    readonly publicKey: Hex,
+    readonly account: Address,
+    readonly endorsement: Endorsement,
+  ) {}
+
+  sign(): never {
+    throw new Error("the card has left");
+  }
+}
+
+/** A purchase, and what its challenge is made of. */
+interface Question {
+  purchase: Purchase;
+  isLogin: boolean;
+  id: Uint8Array;
+  beyondId: Uint8Array;
+}
+
 type Asked = WeakMap<Signer, Map<Hex, { at: number } & SharedAnswer<Endorsement>>>;
 const [purchases, logins]: [Asked, Asked] = [new WeakMap(), new WeakMap()];
 
 /** Asks the signer, unless it has been asked about this purchase and has not failed. */
-export function endorse(
-  signer: Signer,
-  id: Uint8Array,
-  beyondId: Uint8Array,
-  isLogin: boolean,
-  signal?: AbortSignal,
-): Promise<Endorsement> {
+export function endorse(signer: Signer, question: Question, signal?: AbortSignal): Promise<Endorsement> {
+  if (signer instanceof AbsentCard) return Promise.resolve(signer.endorsement);
+  const { id, beyondId, isLogin } = question;
   const [asked, keepMs] = isLogin ? [logins, KEEP_LOGIN_MS] : [purchases, KEEP_MS];
   if (!asked.has(signer)) asked.set(signer, new Map());
   const [recent, name, now] = [asked.get(signer)!, toHex(join(id, beyondId)), performance.now()];
@@ -67,17 +84,20 @@ export function endorse(
     recent.delete(old);
   }
   if (!recent.has(name)) {
-    const answer = ask(signer, id, beyondId, signal);
+    const answer = ask(signer, question, signal);
     recent.set(name, { at: now, answer, signal });
     answer.catch(() => recent.delete(name));
   }
-  return share(recent.get(name)!, signal, () => endorse(signer, id, beyondId, isLogin, signal));
+  return share(recent.get(name)!, signal, () => endorse(signer, question, signal));
 }
 
-async function ask(signer: Signer, id: Uint8Array, beyondId: Uint8Array, signal?: AbortSignal) {
+export const challengeOf = (id: Uint8Array, sendKey: Hex, beyondId: Uint8Array): Uint8Array =>
+  hash(Tag.endorsement, id, bytes32(sendKey), beyondId);
+
+async function ask(signer: Signer, { id, beyondId, ...terms }: Question, signal?: AbortSignal) {
   const sendKey = Key.generate();
-  const challenge = hash(Tag.endorsement, id, bytes32(sendKey.publicKey), beyondId);
-  const answer = await signer.sign(challenge.slice(), signal);
+  const challenge = challengeOf(id, sendKey.publicKey, beyondId);
+  const answer = await signer.sign(challenge.slice(), signal, { ...terms, sendKey: sendKey.publicKey });
   return { sendKey, credential: encodeCredential(fromHex(signer.publicKey, 65), challenge, answer) };
 }
 
@@ -92,7 +112,7 @@ export function encodeCredential(
   return join(u8(SCHEME_WEBAUTHN), key, lowSignature(answer.signature, message, key), envelope(answer, challenge));
 }
 
-function lowSignature(given: Uint8Array, message: Uint8Array, key: Uint8Array): Uint8Array {
+export function lowSignature(given: Uint8Array, message: Uint8Array, key: Uint8Array): Uint8Array {
   const parsed = p256.Signature.fromBytes(given, given.length === 64 ? "compact" : "der");
   const low = new p256.Signature(parsed.r, parsed.hasHighS() ? p256.Point.Fn.neg(parsed.s) : parsed.s).toBytes();
   if (!p256.verify(low, message, key)) throw new Error("its signature does not verify");

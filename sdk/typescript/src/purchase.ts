@@ -23,15 +23,15 @@ import { AlteredError, MalformedError, SignerError } from "./errors.js";
 import { EthereumSigner, KIND_ETHEREUM } from "./ethereum-signer.js";
 import { Key } from "./key.js";
 import { kindOfTerms } from "./kinds.js";
-import { endorse } from "./p256.js";
-import { type Signer, accountOf, bare, isP256, keyAddress } from "./signer.js";
+import { challengeOf, endorse } from "./p256.js";
+import { type SignedTerms, type Signer, accountOf, bare, isP256, keyAddress } from "./signer.js";
 
 export const SLOT_MS = 500;
 export const LONGEST_LIFETIME_MS = 60_000;
 /** That of a purchase, unless its payer chooses another. */
 export const PURCHASE_LIFETIME_MS = 10_000;
 /** It leaves a user time to answer a passkey's prompt. */
-const PROMPT_LIFETIME_MS = 50_000;
+export const PROMPT_LIFETIME_MS = 50_000;
 export const KIND_ED25519 = 1;
 /** Is added to the kind of key when it signs for another account than its own, whose address then follows. */
 export const FOR_ACCOUNT = 0x80;
@@ -191,6 +191,12 @@ function openBody(kind: number, payer: Hex, key: Hex): Uint8Array {
 export const paymentDigest = (purchase: Purchase, lane: number, nonce: Uint8Array): Uint8Array =>
   hash(Tag.payment, bytes32(purchaseId(purchase)), u8(lane), nonce, termsBeyondId(purchase));
 
+/** Returns what a signer is asked to sign for these terms, so that it need not take the digest on trust. */
+export const digestOf = ({ purchase, ...terms }: SignedTerms): Uint8Array =>
+  "sendKey" in terms
+    ? challengeOf(bytes32(purchaseId(purchase)), terms.sendKey, termsBeyondId(purchase))
+    : paymentDigest(purchase, terms.lane, u64(terms.nonce));
+
 /** Returns what the payer signs, and a function that makes the payment from that signature. */
 function unsigned(purchase: Purchase, signer: Signer, lane: number, nonce: bigint) {
   checkSaved(purchase);
@@ -229,19 +235,17 @@ export async function signPaymentAsync(
   const { digest, finish } = unsigned(purchase, signer, lane, nonce);
   const key = bare(signer);
   if (key instanceof Key) return finish(key.sign(digest));
+  // A copy, because a change between two sends would make a second purchase.
+  const copy = { ...purchase, ...(purchase.details && { details: { ...purchase.details } }) };
+  const shown = { purchase: copy, isLogin: purchase.chain_id === toHex(hash(Tag.login)) };
   try {
     if (key instanceof EthereumSigner) return finish(await key.sign(digest), KIND_ETHEREUM, new Uint8Array());
     if (isP256(key.publicKey)) {
-      const { sendKey, credential } = await endorse(
-        key,
-        bytes32(purchaseId(purchase)),
-        termsBeyondId(purchase),
-        purchase.chain_id === toHex(hash(Tag.login)),
-        signal,
-      );
+      const question = { ...shown, id: bytes32(purchaseId(purchase)), beyondId: termsBeyondId(purchase) };
+      const { sendKey, credential } = await endorse(key, question, signal);
       return finish(sendKey.sign(digest), credential[0], join(credential.subarray(1), bytes32(sendKey.publicKey)));
     }
-    const signature = (await signer.sign(digest)) as Uint8Array;
+    const signature = (await signer.sign(digest, undefined, { ...shown, lane, nonce })) as Uint8Array;
     // Nodes hold a bad signature against the connection that sent it, so it is better caught here.
     if (!ed25519.verify(signature, digest, bytes32(signer.publicKey))) throw new Error("its signature does not verify");
     return finish(signature);

@@ -1,4 +1,4 @@
-import type { Address, Hex } from "./api.js";
+import type { Address, Hex, Purchase } from "./api.js";
 import { Tag, fromHex, hash, toHex } from "./bytes.js";
 import { parseAddress } from "./money.js";
 
@@ -16,9 +16,21 @@ export interface Signer {
   /**
    * Signs the digest's 32 bytes as a message: with plain Ed25519, with ECDSA and SHA-256 (in DER, or as r and s),
    * or as a passkey's challenge. A P-256 key also gets the payment's signal, to close its prompt by.
+   * All but an administrative act come with their terms, from which `digestOf` computes the digest again.
    */
-  sign(digest: Uint8Array, signal?: AbortSignal): Uint8Array | Promise<Uint8Array | PasskeyAssertion>;
+  sign(
+    digest: Uint8Array,
+    signal?: AbortSignal,
+    terms?: SignedTerms,
+  ): Uint8Array | Promise<Uint8Array | PasskeyAssertion>;
 }
+
+/** What a digest stands for: one send for an Ed25519 key, or all of a send key's for a P-256 key. */
+export type SignedTerms = {
+  /** It may be of any kind, such as a change of keys: see its `details`. */
+  purchase: Purchase;
+  isLogin: boolean;
+} & ({ lane: number; nonce: bigint } | { sendKey: Hex });
 
 /** What a passkey returns for a challenge, under WebAuthn's names. */
 export interface PasskeyAssertion {
@@ -54,8 +66,8 @@ class AddedKey implements Signer {
     this.publicKey = key.publicKey;
   }
 
-  sign(digest: Uint8Array, signal?: AbortSignal) {
-    return this.key.sign(digest, signal);
+  sign(digest: Uint8Array, signal?: AbortSignal, terms?: SignedTerms) {
+    return this.key.sign(digest, signal, terms);
   }
 }
 

@@ -1,0 +1,283 @@
+package client_test
+
+import (
+	"context"
+	"crypto"
+	"crypto/ecdsa"
+	"crypto/ed25519"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"kestrel/chain"
+	"kestrel/client"
+	"kestrel/client/simcard"
+	"kestrel/internal/lab/memnet"
+	"kestrel/internal/lab/rpctest"
+)
+
+type cardFunc func([]byte) ([]byte, error)
+
+func (f cardFunc) Transmit(command []byte) ([]byte, error) { return f(command) }
+
+type counter struct {
+	*fixture
+	card   *simcard.Card
+	key    chain.P256Key
+	folder client.TapFolder
+	events chan client.TapEvent
+}
+
+// atCounter has a card with 100 in an account of its own. The chain stands still.
+func atCounter(t *testing.T, nodes int, test func(*counter)) {
+	memnet.Test(t, func(t *testing.T) {
+		secret, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+		must(t, err)
+		c := &counter{fixture: startIn(t, chain.LatestProtocol, nodes), folder: client.TapFolder(filepath.Join(t.TempDir(), "taps")), events: make(chan client.TapEvent, 100)}
+		c.card, _ = simcard.New(secret, chain.Address{})
+		c.key, _ = chain.NewP256Key(&secret.PublicKey)
+		test(c)
+	})
+}
+
+func (c *counter) runAndFund() {
+	c.Run()
+	funding := c.prepare(100, 0)
+	funding.Payee = c.key.Address()
+	must(c.t, errorOf(c.pay(funding, chain.Final)))
+	time.Sleep(3 * time.Second) // The client's status is from before the first block.
+}
+
+func (c *counter) open() *client.CardTill {
+	till, err := c.OpenTill(c.folder, func(event client.TapEvent) { c.events <- event })
+	must(c.t, err)
+	c.t.Cleanup(till.Close)
+	return till
+}
+
+func (c *counter) take(till *client.CardTill, request chain.Request) client.CardTap {
+	c.t.Helper()
+	defer c.card.Leave()
+	tap, err := till.Take(c.ctx, c.card, request)
+	must(c.t, err)
+	return tap
+}
+
+func (c *counter) settled() (event client.TapEvent) {
+	for !event.Settled {
+		select {
+		case event = <-c.events:
+		case <-c.ctx.Done():
+			c.t.Fatalf("no tap was settled, after %+v", event)
+		}
+	}
+	return event
+}
+
+func (c *counter) saved() int {
+	taps, err := c.folder.Load()
+	must(c.t, err)
+	return len(taps)
+}
+
+func TestATillGetsEachKindOfTapPaidPastDeadAndFrozenLanes(t *testing.T) {
+	atCounter(t, 3, func(c *counter) {
+		c.runAndFund()
+		var sends atomic.Int32
+		for _, node := range c.Nodes {
+			node.Intercept(func(p *chain.Payment, r reply) {
+				switch _, byCard := p.Stamp(); sends.Add(1) {
+				case 1: // The lane is frozen.
+				case 2:
+					rpctest.Lose(p, r)
+				default:
+					equal(c.t, byCard && p.Verify(), true)
+					c.Accept(p, r)
+				}
+			})
+		}
+		fees := make([]chain.Part, 4)
+		for i := range fees {
+			fees[i] = chain.Part{Payee: c.Address(i + 2), Amount: 1}
+		}
+		for _, sale := range []client.Sale{{}, {Reference: strings.Repeat("é", 32), Parts: fees}, {Lifetime: time.Hour}, {HoldFor: time.Hour}} {
+			sends.Store(0)
+			sale.Amount = 10
+			till, request := c.open(), c.sell(sale)
+			c.take(till, request)
+			last := c.settled()
+			must(c.t, last.Err)
+			equal(c.t, request.PaidBy(&last.Receipt.Receipt.Receipt) && sends.Load() > 2, true)
+			till.Close()
+			equal(c.t, c.saved(), 0)
+		}
+	})
+}
+
+func TestATillThatRestartsFinishesItsTaps(t *testing.T) {
+	atCounter(t, 1, func(c *counter) {
+		c.runAndFund()
+		c.Nodes[0].Intercept(rpctest.Lose)
+		till, request := c.open(), c.sell(client.Sale{Amount: 10})
+		c.take(till, request)
+		time.Sleep(20 * time.Second)
+		till.Close()
+		equal(c.t, len(c.events), 0)
+		broken := chain.ID{1}
+		must(c.t, c.folder.Save(broken, []byte("{")))
+		must(c.t, os.WriteFile(filepath.Join(string(c.folder), "notes.txt"), nil, 0o600))
+
+		c.Nodes[0].Intercept(c.Accept)
+		c.reconnect(client.Config{URLs: c.URLs()})
+		till = c.open()
+		unreadable, _ := errors.AsType[*client.UndecidedError]((<-c.events).Err)
+		equal(c.t, unreadable.ID, broken)
+		must(c.t, c.settled().Err)
+		c.take(till, request) // The customer is unsure, and taps again.
+		must(c.t, c.settled().Err)
+		till.Close()
+		equal(c.t, c.has(cafe), 10)
+		equal(c.t, c.saved(), 1)
+	})
+}
+
+func TestATillSendsARevokedTapAgain(t *testing.T) {
+	atCounter(t, 1, func(c *counter) {
+		node, funding, sent := c.Nodes[0], c.prepare(100, 0), make(chan chain.Purchase, 100)
+		funding.Payee = c.key.Address()
+		time.Sleep(3 * time.Second)
+		c.Slot = chain.SlotAt(time.Now())
+		node.Finalize(funding.Purchase)
+		node.Intercept(func(p *chain.Payment, r reply) {
+			sent <- p.Purchase
+			c.Accept(p, r)
+		})
+		c.take(c.open(), c.sell(client.Sale{Amount: 10}))
+		base := node.Tip(chain.Final).Seq
+		node.Propose(<-sent)
+		equal(c.t, (<-c.events).Level, chain.Provisional)
+		node.Fork(base)
+		equal(c.t, (<-c.events).Revoked != nil, true)
+		for len(sent) > 0 {
+			<-sent
+		}
+		c.Slot += 4
+		node.Finalize()
+		node.Finalize(<-sent)
+		must(c.t, c.settled().Err)
+	})
+}
+
+func TestADeclinedOrDeniedTapEndsWithAProof(t *testing.T) {
+	atCounter(t, 2, func(c *counter) {
+		c.runAndFund()
+		till := c.open()
+		c.take(till, c.sell(client.Sale{Amount: 101}))
+		equal(c.t, errors.Is(c.settled().Err, client.ErrDeclined), true)
+
+		secret, _ := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+		c.card, _ = simcard.New(secret, c.Address(0))
+		c.take(till, c.sell(client.Sale{Amount: 1, Lifetime: 20 * time.Second}))
+		denied := <-c.events
+		equal(c.t, errors.Is(denied.Err, chain.KeyUnknown) && !denied.Settled && c.saved() == 1, true)
+		equal(c.t, errors.Is(c.settled().Err, client.ErrExpired), true)
+		till.Close()
+		equal(c.t, c.saved(), 0)
+	})
+}
+
+func TestATillTakesNoTapThatItCouldNotGetPaid(t *testing.T) {
+	atCounter(t, 1, func(c *counter) {
+		c.runAndFund()
+		till, request := c.open(), c.sell(client.Sale{Amount: 10})
+		for name, alter := range map[string]func([]byte) ([]byte, error){
+			"it leaves":     func([]byte) ([]byte, error) { return nil, io.EOF },
+			"no status":     func([]byte) ([]byte, error) { return []byte{0x90}, nil },
+			"no data":       func(r []byte) ([]byte, error) { return r[len(r)-2:], nil },
+			"a refusal":     func(r []byte) ([]byte, error) { return append(r[:len(r)-2], 0x69, 0x82), nil },
+			"a changed bit": func(r []byte) ([]byte, error) { r[len(r)-3] ^= 1; return r, nil },
+		} {
+			for wrong := range 2 {
+				answers := 0
+				_, err := till.Take(c.ctx, cardFunc(func(command []byte) ([]byte, error) {
+					response, _ := c.card.Transmit(command)
+					if answers++; answers-1 == wrong {
+						return alter(response)
+					}
+					return response, nil
+				}), request)
+				if c.card.Leave(); !errors.Is(err, client.ErrCard) {
+					c.t.Errorf("%s in answer %d: %v", name, wrong, err)
+				}
+			}
+		}
+		equal(c.t, errorOf(till.Take(c.ctx, c.card, c.sell(client.Sale{Amount: 1, Lifetime: 10 * time.Second}))), client.ErrRequestEnding)
+		c.Nodes[0].SetHealth(true, true)
+		time.Sleep(35 * time.Second)
+		equal(c.t, errorOf(till.Take(c.ctx, c.card, c.sell(client.Sale{Amount: 1}))), client.ErrNoStamp)
+		equal(c.t, c.saved(), 0)
+	})
+}
+
+func TestASavedTapIsThatOfTheVectorsAndRefusesChanges(t *testing.T) {
+	var all struct {
+		Version5 struct {
+			Cards struct {
+				Taps []struct {
+					Saved   json.RawMessage
+					Payment struct{ Encoded chain.Bytes }
+				}
+			}
+		} `json:"version_5"`
+	}
+	text, err := os.ReadFile("../docs/vectors.json")
+	must(t, errors.Join(err, json.Unmarshal(text, &all)))
+	equal(t, len(all.Version5.Cards.Taps), 3)
+	for _, vector := range all.Version5.Cards.Taps {
+		var tap, again client.CardTap
+		must(t, json.Unmarshal(vector.Saved, &tap))
+		saved, err := json.Marshal(tap)
+		must(t, errors.Join(err, json.Unmarshal(saved, &again)))
+		payment := again.Purchase.Unsigned(again.Purchase.ChainID, 2, 7)
+		must(t, again.SignPayment(&payment))
+		equal(t, string(payment.Append(nil)), string(vector.Payment.Encoded))
+		equal(t, errors.Is(json.Unmarshal([]byte(strings.Replace(string(saved), "order 17", "order 18", 1)), &again), client.ErrAltered), true)
+	}
+}
+
+// A wary key signs only what it has read, and nothing above 5.
+type wary struct{ crypto.Signer }
+
+func (wary) Sign(io.Reader, []byte, crypto.SignerOpts) ([]byte, error) { return nil, errCancelled }
+
+func (w wary) SignTerms(p chain.Payment) ([]byte, error) {
+	if p.Total() > 5 {
+		return nil, errCancelled
+	}
+	if _, isP256 := w.Signer.(*ecdsa.PrivateKey); isP256 {
+		hash := sha256.Sum256(new(p.Challenge(p.Key))[:])
+		return w.Signer.Sign(rand.Reader, hash[:], crypto.SHA256)
+	}
+	return w.Signer.Sign(nil, new(p.Digest())[:], crypto.Hash(0))
+}
+
+func TestAKeyCanSeeTheTermsAndComputeTheDigestItself(t *testing.T) {
+	chip, _ := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	for _, key := range []crypto.Signer{chip, ed25519.NewKeyFromSeed(make([]byte, 32))} {
+		signer, err := client.NewSigner(wary{key})
+		must(t, err)
+		purchase := client.Purchase{Purchase: chain.Purchase{Payer: signer.Account(), Payee: cafe, Amount: 5}}
+		must(t, errorOf(client.SignOffline(context.Background(), signer, purchase, 1, 2)))
+		purchase.Amount++
+		equal(t, errors.Is(errorOf(client.SignOffline(context.Background(), signer, purchase, 1)), errCancelled), true)
+	}
+}

@@ -1,0 +1,114 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"sync"
+
+	"kestrel/chain"
+)
+
+// A TapEvent is news of a tap: a receipt at a higher level, a revocation, or an error.
+type TapEvent struct {
+	// Tap is zero if Err is about a saved one that cannot be read.
+	Tap CardTap
+	Progress
+	// Err is one of [Client.Pay]'s. Unless the event is Settled, the tap stays saved. After a *[DeniedError] the till waits for the expiry,
+	// and after any other it tries again when it is next opened.
+	Err error
+	// Settled says that this is the tap's last event: a final receipt, a decline or an expiry.
+	Settled bool
+}
+
+// A CardTill takes cards, and gets each tap paid after its card has left: past failed lanes and nodes, a revocation, and its own restart.
+// It is safe for concurrent use.
+type CardTill struct {
+	client  *Client
+	store   TapStore
+	onEvent func(TapEvent)
+	open    context.Context
+	close   context.CancelFunc
+
+	mu       sync.Mutex // keeps Close from missing a tap that is just beginning
+	finishes sync.WaitGroup
+}
+
+// OpenTill returns a till, which at once goes on with the taps that the store has.
+//
+// onEvent is called in order for each tap, and side by side for several. A tap is forgotten only once its last event has returned.
+// So an event may come again after a restart or a second tap: hand over goods once for each id.
+func (c *Client) OpenTill(store TapStore, onEvent func(TapEvent)) (*CardTill, error) {
+	saved, err := store.Load()
+	if err != nil {
+		return nil, fmt.Errorf("reading the saved taps: %w", err)
+	}
+	t := &CardTill{client: c, store: store, onEvent: onEvent}
+	t.open, t.close = context.WithCancel(c.nodes.open)
+	for id, text := range saved {
+		t.finishes.Go(func() {
+			var tap CardTap
+			if err := json.Unmarshal(text, &tap); err != nil {
+				onEvent(TapEvent{Err: &UndecidedError{ID: id, Cause: err}})
+			} else {
+				t.finish(tap)
+			}
+		})
+	}
+	return t, nil
+}
+
+// Take is [Client.ReadCard], but also saves the tap, and begins to pay it. The context covers only the reading.
+// After an error nothing has been sent. If the store failed but kept the tap, that is paid when the till is next opened.
+func (t *CardTill) Take(ctx context.Context, card Card, request chain.Request) (CardTap, error) {
+	if t.open.Err() != nil {
+		return CardTap{}, ErrClosed
+	}
+	tap, err := t.client.ReadCard(ctx, card, request)
+	if err != nil {
+		return CardTap{}, err
+	}
+	text, err := json.Marshal(tap)
+	if err == nil {
+		err = t.store.Save(tap.Purchase.ID(), text)
+	}
+	if err != nil {
+		return CardTap{}, fmt.Errorf("saving the tap: %w", err)
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.open.Err() == nil {
+		t.finishes.Go(func() { t.finish(tap) })
+	}
+	return tap, nil
+}
+
+// Close returns once the last event has, so onEvent must not call it. Taps that are not settled stay saved.
+func (t *CardTill) Close() {
+	t.mu.Lock()
+	t.close()
+	t.mu.Unlock()
+	t.finishes.Wait()
+}
+
+func (t *CardTill) finish(tap CardTap) {
+	for step, err := range t.client.Track(t.open, tap, tap.Purchase) {
+		t.report(tap, step, err)
+		if _, denied := errors.AsType[*DeniedError](err); denied { // A denial has no proof, and the expiry will.
+			receipt, err := t.client.Await(t.open, tap.Purchase.ID(), chain.Final)
+			t.report(tap, Progress{Receipt: receipt}, err)
+		}
+	}
+}
+
+func (t *CardTill) report(tap CardTap, step Progress, err error) {
+	settled := step.Level >= chain.Final || SafeToPayAfresh(err)
+	if err != nil && !settled && t.open.Err() != nil {
+		return
+	}
+	t.onEvent(TapEvent{Tap: tap, Progress: step, Err: err, Settled: settled})
+	if settled {
+		_ = t.store.Delete(tap.Purchase.ID()) // If it stays, its last event comes again.
+	}
+}

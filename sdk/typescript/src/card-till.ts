@@ -1,0 +1,123 @@
+// A till that finishes alone. It follows the Go client's CardTill.
+
+import type { Hex, PaymentRequest, Progress } from "./api.js";
+import { type Card, type CardTap, tapSigner } from "./card.js";
+import type { Client } from "./client.js";
+import { ClosedError, DeniedError, UndecidedError } from "./errors.js";
+import type { Options } from "./options.js";
+import { purchaseId } from "./purchase.js";
+import type { Signer } from "./signer.js";
+import { safeToPayAfresh } from "./verdict.js";
+
+/** Keeps a till's taps until they are settled. It has a `Map`'s methods, which may also return promises. */
+export interface TapStore {
+  /** Is done once the tap would survive a loss of power. */
+  set(id: Hex, tap: string): unknown;
+  delete(id: Hex): unknown;
+  entries(): Iterable<[Hex, string]> | Promise<Iterable<[Hex, string]>>;
+}
+
+/** News of a tap: a step that `track` would yield, or an error. */
+export interface TapEvent {
+  id: Hex;
+  /** Is absent if the error is about a saved one that cannot be read. */
+  tap?: CardTap;
+  step?: Progress;
+  /**
+   * One of the errors of `pay`. Unless the event is settled, the tap stays saved. After a DeniedError the till waits
+   * for the expiry, and after any other it tries again when it is next opened.
+   */
+  error?: unknown;
+  /** This is the tap's last event: a final receipt, a decline or an expiry. */
+  settled: boolean;
+}
+
+type Calls = Pick<Client, "readCard" | "track" | "wait">;
+type News = Pick<TapEvent, "step" | "error">;
+
+/** Takes cards, and gets each tap paid after its card has left: past failed lanes and nodes, a revocation, and its own restart. */
+export class CardTill {
+  #closed = false;
+  readonly #finishes = new Map<AbortController, Promise<void>>();
+
+  private constructor(
+    private readonly client: Calls,
+    private readonly store: TapStore,
+    private readonly onEvent: (event: TapEvent) => unknown,
+  ) {}
+
+  /**
+   * Returns a till, which at once goes on with the taps that the store has.
+   *
+   * `onEvent` is called in order for each tap, and awaited. A tap is forgotten only once its last event is done. So an event
+   * may come again after a restart or a second tap: hand over goods once for each id. If it throws, the tap is paid all the same, and stays saved.
+   */
+  static async open(client: Calls, store: TapStore, onEvent: (event: TapEvent) => unknown): Promise<CardTill> {
+    const till = new CardTill(client, store, onEvent);
+    for (const [id, text] of [...(await store.entries())]) till.#begin(id, text);
+    return till;
+  }
+
+  /**
+   * Is `Client.readCard`, but also saves the tap, and begins to pay it. The signal covers only the reading.
+   * If it throws, nothing has been sent. If the store failed but kept the tap, that is paid when the till is next opened.
+   */
+  async take(card: Card, request: PaymentRequest, options: Options = {}): Promise<CardTap> {
+    if (this.#closed) throw new ClosedError();
+    const tap = await this.client.readCard(card, request, options);
+    const [id, text] = [purchaseId(tap.purchase), JSON.stringify(tap)];
+    await this.store.set(id, text);
+    this.#begin(id, text);
+    return tap;
+  }
+
+  /** Resolves once the last event is done. Taps that are not settled stay saved. */
+  async close(): Promise<void> {
+    this.#closed = true;
+    for (const stop of this.#finishes.keys()) stop.abort(new ClosedError());
+    await Promise.all(this.#finishes.values());
+  }
+
+  #begin(id: Hex, text: string): void {
+    if (this.#closed) return;
+    const stop = new AbortController();
+    const finish = this.#finish(id, text, stop.signal).finally(() => this.#finishes.delete(stop));
+    this.#finishes.set(stop, finish);
+  }
+
+  async #finish(id: Hex, text: string, signal: AbortSignal): Promise<void> {
+    let tap: CardTap, signer: Signer;
+    try {
+      signer = tapSigner((tap = JSON.parse(text)));
+    } catch (cause) {
+      return this.#report({ id, error: new UndecidedError(id, cause), settled: false });
+    }
+    for await (const news of this.#follow(id, tap, signer, signal)) {
+      const settled = news.step ? ["final", "sealed"].includes(news.step.level) : safeToPayAfresh(news.error);
+      if (settled || news.step || !this.#closed) await this.#report({ id, tap, ...news, settled });
+    }
+  }
+
+  async *#follow(id: Hex, tap: CardTap, signer: Signer, signal: AbortSignal): AsyncGenerator<News> {
+    try {
+      for await (const step of this.client.track(signer, tap.purchase, { signal })) yield { step };
+    } catch (error) {
+      yield { error };
+      // A denial has no proof, and the expiry will.
+      if (error instanceof DeniedError)
+        yield await this.client.wait(id, { signal }).then(
+          (step) => ({ step }),
+          (error) => ({ error }),
+        );
+    }
+  }
+
+  async #report(event: TapEvent): Promise<void> {
+    try {
+      await this.onEvent(event);
+      if (event.settled) await this.store.delete(event.id);
+    } catch {
+      // The tap stays saved, so its last event comes again.
+    }
+  }
+}

@@ -1,0 +1,102 @@
+// The till's side of docs/cards.md.
+
+import type { Address, Hex, PaymentRequest, Purchase, Status } from "./api.js";
+import { Tag, bytes32, bytes64, fromHex, hash, join, toHex, u64, u8 } from "./bytes.js";
+import { AlteredError, CardError } from "./errors.js";
+import { Key } from "./key.js";
+import type { Network } from "./network.js";
+import { AbsentCard, SCHEME_CARD, lowSignature } from "./p256.js";
+import { SLOT_MS, digestOf, encodeTerms, purchaseId, savable } from "./purchase.js";
+import type { Signer } from "./signer.js";
+
+/** The way to a card in a reader's field, as PC/SC and NFC libraries give it. */
+export interface Card {
+  /** Sends a command APDU, and returns the response with its two bytes of status. */
+  transmit(command: Uint8Array): Uint8Array | Promise<Uint8Array>;
+}
+
+/** What a card leaves behind: its consent to one purchase. Save it as JSON. Whoever steals it can only send that same purchase. */
+export interface CardTap {
+  purchase: Purchase;
+  /** The card's public key. */
+  card: Hex;
+  stamp: Hex;
+  signature: Hex;
+  send_seed: Hex;
+}
+
+const SELECT = fromHex("0x00a4040008f04b45535452454c00");
+const [PROFILE, MAX_DATA, STATUS_OK] = [1, 255, "0x9000"];
+/** It outlasts a change of proposer and a quick restart of the till. */
+const LEAST_TAP_LIFE_MS = 15_000;
+/** Lanes allow 90 s, and a node's locked partial block may be older than its latest. */
+const MAX_TAP_AGE_MS = 80_000;
+
+export const takesCards = (network: Network): boolean => network.committee.protocol >= 5;
+
+export function checkTapLife(request: PaymentRequest, now: number): void {
+  if (request.expiry * 1000 - now < LEAST_TAP_LIFE_MS)
+    throw new CardError("request_ending", "the request expires too soon for a card");
+}
+
+export function stampFor(purchase: Purchase, latest: Pick<Status, "locked" | "slot"> | undefined): Hex {
+  if (!latest?.locked?.seq || purchase.expiry * 1000 - latest.slot * SLOT_MS > MAX_TAP_AGE_MS)
+    throw new CardError("offline", "the till is offline");
+  return toHex(join(u64(latest.locked.seq), bytes32(latest.locked.hash).subarray(0, 8)));
+}
+
+async function exchange(card: Card, command: Uint8Array): Promise<Uint8Array> {
+  const response = await card.transmit(command.slice());
+  const status = toHex(response.subarray(-2));
+  if (status !== STATUS_OK) throw new Error(`it answered with the status ${status}`);
+  return response.subarray(0, -2);
+}
+
+const unsigned = (cause: unknown) => new CardError("card", `the card has not signed: ${cause}`, { cause });
+
+export async function selectCard(card: Card): Promise<{ key: Hex; account: Address }> {
+  const answer = await exchange(card, SELECT).catch((cause) => Promise.reject(unsigned(cause)));
+  if (answer.length < 86 || answer[0] !== PROFILE) throw unsigned("it is of an unknown profile");
+  return { key: toHex(answer.subarray(1, 66)), account: toHex(answer.subarray(66, 86)) };
+}
+
+const messageOf = (purchase: Purchase, sendKey: Key, stamp: Hex) =>
+  hash(Tag.card, digestOf({ purchase, isLogin: false, sendKey: sendKey.publicKey }), fromHex(stamp, 16));
+
+export async function signTap(
+  card: Card,
+  key: Hex,
+  purchase: Purchase,
+  stamp: Hex,
+  sendKey = Key.generate(),
+): Promise<CardTap> {
+  let data: Uint8Array = join(
+    bytes32(purchase.chain_id),
+    fromHex(stamp, 16),
+    bytes32(sendKey.publicKey),
+    encodeTerms(purchase),
+  );
+  try {
+    for (; data.length > MAX_DATA; data = data.subarray(MAX_DATA))
+      await exchange(card, join(Uint8Array.of(0x90, 0x2a, 0, 0, MAX_DATA), data.subarray(0, MAX_DATA)));
+    const der = await exchange(card, join(Uint8Array.of(0x80, 0x2a, 0, 0, data.length), data, u8(0)));
+    const signature = toHex(lowSignature(der, messageOf(purchase, sendKey, stamp), fromHex(key, 65)));
+    return { purchase: savable({ ...purchase }), card: key, stamp, signature, send_seed: sendKey.exportSeed() };
+  } catch (cause) {
+    throw unsigned(cause);
+  }
+}
+
+/** Returns a signer of the tap's purchase, for `pay` and `track`. It throws an AlteredError unless the card has signed just this. */
+export function tapSigner({ purchase, card, stamp, signature, send_seed }: CardTap): Signer {
+  const [sendKey, key] = [Key.fromSeed(send_seed), fromHex(card, 65)];
+  try {
+    const checked = lowSignature(bytes64(signature), messageOf(purchase, sendKey, stamp), key);
+    return new AbsentCard(card, purchase.payer, {
+      sendKey,
+      credential: join(u8(SCHEME_CARD), key, checked, fromHex(stamp)),
+    });
+  } catch {
+    throw new AlteredError(purchase.purchase_id ?? purchaseId(purchase));
+  }
+}
