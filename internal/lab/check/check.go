@@ -108,6 +108,7 @@ type checker struct {
 	shares      map[shareKey]map[uint32]int
 	parties     map[uint64][]uint64 // by seq: an account in the upper half, and the index of its payment
 	verdicts    verdicts
+	unkept      map[chain.ID]bool
 	early       []early
 	upsets      upsets
 }
@@ -120,6 +121,7 @@ func newChecker(limits Limits) *checker {
 		doubts:   map[*history.Fault]*doubt{},
 		money:    newMoneyTally(), frozen: freezeTally{},
 		settled:    replayMemory{},
+		unkept:     map[chain.ID]bool{},
 		rooted:     map[uint64]bool{},
 		roots:      map[uint64]chain.Hash{},
 		balances:   newPastBalances(),

@@ -85,6 +85,11 @@ type Figures struct {
 	// Dropped counts acceptances that the chain does not hold, and Revocations the events of that type.
 	Dropped     int `json:"dropped"`
 	Revocations int `json:"revocations"`
+	// NeverFinal counts the purchases that a subscriber was shown as paid, and that the chain never paid. NeverFinalValue sums them.
+	// NeverFinalDeclined is the part of that which did execute again, and was declined.
+	NeverFinal         int          `json:"never_final"`
+	NeverFinalValue    chain.Amount `json:"never_final_value"`
+	NeverFinalDeclined chain.Amount `json:"never_final_declined"`
 	// Excused counts the refusals as overloaded, which only a load within capacity rules out.
 	Excused          int   `json:"excused"`
 	SlowestVerdictMS int64 `json:"slowest_verdict_ms"`
@@ -106,9 +111,10 @@ func (f *Figures) countKinds(p *chain.Payment, outcome chain.Outcome) {
 
 func (f Figures) String() string {
 	return fmt.Sprintf("checked %d blocks, %d state roots, %d payments, %d sends, %d events, %d answers, %d proofs, %d absences, %d balances and %d tips, under %d faults\n"+
-		"%d dropped, %d revocations, %d refusals excused as overload; slowest verdict %d ms, longest halt %d ms",
+		"%d dropped, %d revocations, %d refusals excused as overload; slowest verdict %d ms, longest halt %d ms\n"+
+		"%d shown as paid and never paid in the chain, worth %v, of which %v was declined",
 		f.Blocks, f.StateRoots, f.Payments, f.Sends, f.Events, f.Answers, f.Proofs, f.Absences, f.Balances, f.Tips, f.Faults,
-		f.Dropped, f.Revocations, f.Excused, f.SlowestVerdictMS, f.LongestHaltMS)
+		f.Dropped, f.Revocations, f.Excused, f.SlowestVerdictMS, f.LongestHaltMS, f.NeverFinal, f.NeverFinalValue, f.NeverFinalDeclined)
 }
 
 func (r *Report) String() string {

@@ -130,7 +130,9 @@ func (h *host) partial(s *stream, e *history.Event) {
 	h.checkSigned(s, e)
 	if onChain {
 		h.checkReceipts(s, e)
-	} else if p.Seq > h.tip().Seq && len(e.Receipts) > 0 {
+		return
+	}
+	if h.countUnkept(e); p.Seq > h.tip().Seq && len(e.Receipts) > 0 {
 		h.violate(Durable, "the recorded chain ends before receipts that were shown", "%v got some in partial block %d", s, p.Seq)
 	}
 }

@@ -70,6 +70,8 @@ type Event struct {
 	Receipts    []Receipt          `json:"receipts,omitempty"`
 	Header      *chain.Header      `json:"header,omitempty"`
 	Certificate *chain.Certificate `json:"certificate,omitempty"`
+	// Amounts has each receipt's total, if the event is a partial block. A history of release 0.3.0 has none.
+	Amounts []chain.Amount `json:"amounts,omitempty"`
 }
 
 // NewEvent abridges an event that arrived at the given time.
@@ -80,6 +82,12 @@ func NewEvent(subscriber uint32, at time.Time, e *api.Event) *Event {
 	}
 	for i := range e.Receipts {
 		event.Receipts[i] = NewReceipt(&e.Receipts[i])
+	}
+	if e.Type == api.EventPartial && len(e.Receipts) > 0 {
+		event.Amounts = make([]chain.Amount, len(e.Receipts))
+		for i := range e.Receipts {
+			event.Amounts[i] = e.Receipts[i].Total()
+		}
 	}
 	return event
 }

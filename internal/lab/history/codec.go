@@ -64,6 +64,9 @@ func (c *codec) event(e *Event) {
 	list(c, &e.Receipts, c.receipt)
 	optional(c, &e.Header, c.header)
 	optional(c, &e.Certificate, c.certificate)
+	if len(e.Amounts) > 0 || c.in != nil && c.in.More() {
+		list(c, &e.Amounts, func(a *chain.Amount) { number(c, a) })
+	}
 }
 
 func (c *codec) partial(p *Partial) {

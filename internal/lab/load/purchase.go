@@ -42,6 +42,8 @@ type purchase struct {
 	reached   chain.Level
 	reachedAt [chain.Final + 1]time.Duration
 	revoked   bool
+	// shownPaid says that some shop was once shown it as paid.
+	shownPaid bool
 
 	// outcome is set once anyone has shown the final receipt, which is in partial block seq.
 	outcome   chain.Outcome

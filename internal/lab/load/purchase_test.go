@@ -88,7 +88,7 @@ func TestHowAPurchaseEnds(t *testing.T) {
 			t.event(100*ms, api.EventPartial, 5)
 			t.event(300*ms, api.EventRevoked, 4)
 			t.hear(1010*ms, api.StateDropped, 1)
-		}, Counts{Accepted: 1, Dropped: 1, Revoked: 1, RevokedValue: 7}, Forever, Forever, 1000},
+		}, Counts{Accepted: 1, Dropped: 1, Revoked: 1, RevokedValue: 7, NeverFinal: 1, NeverFinalValue: 7, NeverFinalFunded: 7}, Forever, Forever, 1000},
 		{"one send dropped, and another paid", 2, func(t *till) {
 			t.accept(0, 1)
 			t.accept(600*ms, 2)
@@ -121,7 +121,7 @@ func TestHowAPurchaseEnds(t *testing.T) {
 			t.accept(0, 1)
 			t.event(100*ms, api.EventPartial, 5)
 			t.hear(2*time.Second, api.StateUnknown, 1)
-		}, Counts{Accepted: 1, Unanswered: 1}, Forever, Forever, Forever},
+		}, Counts{Accepted: 1, Unanswered: 1, NeverFinal: 1, NeverFinalValue: 7, NeverFinalFunded: 7}, Forever, Forever, Forever},
 	} {
 		till := newTill(c.rows)
 		c.story(till)

@@ -65,6 +65,10 @@ type Counts struct {
 	// Revoked counts those that had a 'paid' taken back at any shop, and RevokedValue sums them.
 	Revoked      int          `json:"revoked"`
 	RevokedValue chain.Amount `json:"revoked_value"`
+	// NeverFinal counts those that a shop was shown as paid, and that did not end so. NeverFinalValue sums them, and NeverFinalFunded those whose payer had the money.
+	NeverFinal       int          `json:"never_final"`
+	NeverFinalValue  chain.Amount `json:"never_final_value"`
+	NeverFinalFunded chain.Amount `json:"never_final_funded"`
 }
 
 // Open returns how many purchases have not yet ended.
@@ -202,6 +206,9 @@ func (c *Counts) add(other Counts) {
 	c.SentElsewhere += other.SentElsewhere
 	c.Revoked += other.Revoked
 	c.RevokedValue += other.RevokedValue
+	c.NeverFinal += other.NeverFinal
+	c.NeverFinalValue += other.NeverFinalValue
+	c.NeverFinalFunded += other.NeverFinalFunded
 }
 
 func (s *Second) merge(other *Second) {

@@ -179,6 +179,7 @@ func (s *shop) show(receipts []api.Receipt, now time.Duration) {
 		receipt := &receipts[i]
 		if p := shard.purchases[receipt.ID]; p != nil && receipt.Outcome.Settles() {
 			seen[i] = sighting{purchase: p, seq: receipt.Seq, outcome: receipt.Outcome}
+			p.shownPaid = p.shownPaid || receipt.Outcome == chain.Paid
 			if p.shop == s {
 				if p.reached == 0 {
 					p.trail.show(receipt, s.source, now)

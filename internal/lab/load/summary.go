@@ -112,6 +112,7 @@ func (s Summary) String() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "%d purchases: %d paid, %d declined, %d refused, %d dropped, %d unanswered; %d revoked, %d sent twice\n",
 		s.Offered, s.Paid, s.Declined, s.Refused, s.Dropped, s.Unanswered, s.Revoked, s.SentTwice)
+	fmt.Fprintf(&text, "%d shown as paid and never final, worth %v, of which %v from payers who had the money\n", s.NeverFinal, s.NeverFinalValue, s.NeverFinalFunded)
 	for _, reason := range slices.Sorted(maps.Keys(s.Refusals)) {
 		fmt.Fprintf(&text, "%d sends were refused as %s\n", s.Refusals[reason], reason)
 	}

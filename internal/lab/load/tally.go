@@ -88,6 +88,12 @@ func (t *tally) ended(p *purchase, how ending, site int) {
 			r.Unanswered++
 			r.second(p.First).Unanswered++
 		}
+		if p.shownPaid && how != endedPaid {
+			r.NeverFinal, r.NeverFinalValue = r.NeverFinal+1, r.NeverFinalValue+p.Amount
+			if p.funded {
+				r.NeverFinalFunded += p.Amount
+			}
+		}
 		if p.sentTwice {
 			r.SentTwice++
 			r.second(p.First).SentTwice++

@@ -139,15 +139,16 @@ func (f *Fault) Cued() bool {
 }
 
 // A Target names nodes: "validators:3", "validators:0-18", "readers:0-99", "region:2" for the validators
-// of site 2, "proposer", "next-proposer", or "proposer+2" for the proposer and the two after it.
+// of site 2, "proposer", "proposer-region" for those of its site, "next-proposer", or "proposer+2" for the proposer and the two after it.
 type Target string
 
 const (
-	groupValidators   = "validators"
-	groupReaders      = "readers"
-	groupRegion       = "region"
-	groupProposer     = "proposer"
-	groupNextProposer = "next-proposer"
+	groupValidators      = "validators"
+	groupReaders         = "readers"
+	groupRegion          = "region"
+	groupProposer        = "proposer"
+	groupNextProposer    = "next-proposer"
+	groupProposersRegion = "proposer-region"
 )
 
 // A span is a parsed Target. For the proposers, first and last count from that validator.
@@ -170,6 +171,9 @@ func (t Target) parse() (span, error) {
 		}
 		return otherwise
 	}
+	if t == groupProposersRegion {
+		return span{group: groupProposersRegion}, nil
+	}
 	if match := movingTarget.FindStringSubmatch(string(t)); match != nil {
 		return span{group: match[1], last: number(match[2], 0)}, nil
 	}
@@ -189,7 +193,7 @@ func (t Target) parse() (span, error) {
 // Moving reports whether the target depends on who proposes.
 func (t Target) Moving() bool {
 	s, _ := t.parse()
-	return s.group == groupProposer || s.group == groupNextProposer
+	return s.group == groupProposer || s.group == groupNextProposer || s.group == groupProposersRegion
 }
 
 // Site returns the N of "region:N", and false for any other target.
@@ -209,6 +213,8 @@ func (s *Scenario) Targets(f *Fault, proposer, next chain.Validator) (validators
 			readers = at(t.first, s.Readers, s.regions().ReaderSite)
 		}
 		return at(t.first, s.Validators, s.regions().ValidatorSite), readers
+	case groupProposersRegion:
+		return at(s.regions().ValidatorSite(int(proposer)), s.Validators, s.regions().ValidatorSite), nil
 	case groupProposer:
 		from = int(proposer)
 	case groupNextProposer:

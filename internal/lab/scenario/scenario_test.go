@@ -90,6 +90,9 @@ func TestTargetsFollowTheMap(t *testing.T) {
 			t.Errorf("%s %s: got %s, want %s", fault.Do, fault.Target, got, want)
 		}
 	}
+	if got := fmt.Sprint(s.Targets(&Fault{Do: Kill, Target: "proposer-region"}, 2, 1)); got != "[0 2] []" {
+		t.Errorf("the region of proposer 2 is %s", got)
+	}
 	if s.Faults = []Fault{{Do: Kill, Target: "region:2"}}; s.Check() == nil {
 		t.Error("a site without validators passed as a target")
 	}
