@@ -73,6 +73,7 @@ Bugs have [a journal of their own](bugs/README.md).
 | [records](records.md) | All lasting state lies in one log of records, with one proof and one bound on its growth. |
 | [proofs-of-absence](proofs-of-absence.md) | Each closed second and the paid links are tries of fingerprints under the state root, so one page proves a no. |
 | [dated-payouts](dated-payouts.md) | A payout's date is the one in its name, so its records can end. The operators set the limit on records. |
+| [executing-ahead](executing-ahead.md) | The proposer announces its order during the beat, and every node executes that much as a cache. |
 | [serial-work](serial-work.md) | Sub-blocks are prepared as they arrive, roots and merges run beside the loop, and read nodes relay before they execute. |
 | [pipeline](pipeline.md) | Only the moving of money is serial. Bodies are written once, the index is read by the page, and packets go in batches. |
 | [the-slowest-percent](the-slowest-percent.md) | At high rates payments waited for fresh memory and for handovers. Nodes can reserve their heap, and a successor asks for votes while it syncs. |
