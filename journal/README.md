@@ -194,6 +194,8 @@ Bugs have [a journal of their own](bugs/README.md).
 | [waiting-for-the-silent](waiting-for-the-silent.md) | Logs drop lines, dials overlap, and probes try the work that they stand for. |
 | [slow-subscribers](slow-subscribers.md) | The node marks events that wait to leave its host, and the libraries mark all that are two seconds old. |
 | [silent-nodes](silent-nodes.md) | Racing dials, and a watchdog for tills and quiet subscriptions. |
+| [listening-at-two-nodes](listening-at-two-nodes.md) | A till takes the first of two proofs. A subscriber keeps a standby without receipts, and moves on lateness. |
+| [wallets-behind-a-thin-link](wallets-behind-a-thin-link.md) | Free hedges, and not questions, began the collapse. A payment fetches one proof, compressed. |
 | [multiplied-sends](multiplied-sends.md) | A client waits out a short halt, and leaves a node at its first refusal. A lane that returns numbers afresh. |
 | [recorded-cases](recorded-cases.md) | One set of cases for four copies of the client, the Go client in the load, and readable tests in place of the simulator's seed numbers. |
 | [emulated-distance](emulated-distance.md) | Regions on one machine. |
