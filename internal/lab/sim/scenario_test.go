@@ -114,7 +114,7 @@ func TestEveryFaultOfAScenarioTakesEffect(t *testing.T) {
 		`"slow", "by": "150ms", "target": "readers:2"`: func(r Report) bool {
 			return r.Sites[2].P99 > 240*ms && r.Sites[0].P99 < 220*ms
 		},
-		`"stall", "percent": 90, "target": "readers:2"`:      func(r Report) bool { return r.Sites[2].P99 > r.Sites[0].P99+30*ms },
+		`"stall", "percent": 90, "target": "readers:0-4"`:    func(r Report) bool { return r.Seconds[1].P99 > r.Seconds[0].P99+30*ms },
 		`"stall", "percent": 80, "target": "validators:0-9"`: func(r Report) bool { return r.Seconds[1].P50 > r.Seconds[0].P50+30*ms },
 		`"delay", "by": "80ms", "target": "validators:0-9"`:  func(r Report) bool { return r.Seconds[1].P50 > r.Seconds[0].P50+80*ms },
 		`"loss", "percent": 30, "target": "validators:0-9"`:  func(r Report) bool { return r.Seconds[1].P99 > r.Seconds[0].P99+50*ms },
