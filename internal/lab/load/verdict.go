@@ -20,7 +20,7 @@ const (
 	stayingAfter, muchFurther = time.Second, 20
 	// mostQuestions is how many may be unanswered at one node, however old they are.
 	// A look-up on a node's disk is costly, and a flood of them keeps a node from ever catching up.
-	mostQuestions = 128
+	mostQuestions, mostFarQuestions = 128, 1
 )
 
 // inquire asks for the verdict on a purchase that should have been final at its shop by now.
@@ -60,16 +60,20 @@ func (l *Load) inquire(p *purchase, now, expiry time.Duration) func() {
 // whomToAsk returns the node for a question about a purchase, or nil if none has room.
 //
 // A site's own node keeps the questions although it is late, if it advances and the shop has found none that is much further.
-// So it does while the shop is behind and the wallets' acceptances are slow too.
+// It may be too starved even to advance, so a shop that is behind has few questions open at any far node.
 // The site's link is then full. Answers from afar would take it from that node's stream, and the node would stay stale for good.
 func (l *Load) whomToAsk(p *purchase) (_ *node, whileStale bool) {
-	if p.shop.dependsOnLateHome() || l.wallets != nil && p.shop.behind() && l.wallets[p.Entry].advisor.UsualLimit(retry.Acceptance) > questionPatience {
+	if p.shop.dependsOnLateHome() {
 		return choose([][]*node{{p.shop.home}}, (*node).hasRoom), true
 	}
+	behind := p.shop.behind()
+	hasRoom := func(n *node) bool {
+		return n.hasRoom() && !(behind && n.elsewhere && n.questions.Load() >= mostFarQuestions)
+	}
 	// Read nodes and validators take turns, in case either kind cannot say.
-	source := choose(p.shop.sources, func(n *node) bool { return n.hasRoom() && n.streaming() })
+	source := choose(p.shop.sources, func(n *node) bool { return hasRoom(n) && n.streaming() })
 	if source == nil || p.asks%2 == 1 {
-		source = cmp.Or(choose(l.lanesFrom[p.Entry], func(n *node) bool { return n.hasRoom() && n.usable() }), source)
+		source = cmp.Or(choose(l.lanesFrom[p.Entry], func(n *node) bool { return hasRoom(n) && n.usable() }), source)
 	}
 	return source, false
 }
