@@ -19,12 +19,24 @@ The first guess was the shop's own subscription at a far node. In the traced run
 | **Late acceptances from two nodes raise the limits at once** | Chosen. Added last of the first five, it took the region's median from 620 to 177 ms, in one run each of a squeeze of 11 s. |
 | **One proof, and one wait for it** | Chosen. The node's word stops a hedge, once for each send, and only for 1.5 s. |
 | **Compress locked and final proofs** | Chosen. 4,523 bytes become 1,841 in 31 µs, and with 40 validators 6,889 become 2,936 in 54. A provisional proof stays as it is, since a shopper waits for it. |
-| The load keeps one question open, at the site's own node while that is late | Chosen. One open question alone left a median of 4.0 s and 471 unpaid. |
+| The load keeps one question open, at the site's own node while that is late, and few at far nodes | Chosen. One open question alone left a median of 4.0 s and 471 unpaid. |
 | A subscriber that does not catch up returns sooner | Kept, though the trace then showed another cause. It was not measured by itself. |
 | A binary proof | Not built. It would need a second decoder of headers in the SDK, to save little more. |
 | The WebSocket's own compression | Not built. Browsers would then compress every send, and the node would have to inflate those. |
 
-RESULTS
+## Results
+
+These are real processes on four cores of a busy machine, so the other regions' waits varied too. All but the first row also have two parents for each read node.
+
+| | the region's median, ms | never paid | its read node's longest stale time, s |
+|---|---|---|---|
+| before | 4,638 | 1,433 | 17.3 |
+| while the load could still have 128 questions open at each far node | 198 / **4,230** | 0 / **1,738** | 2.7 / **16.2** |
+| with one | 177 / 169 / 175 | 0 | 2.4 / under 2 / 2.6 |
+| that, and the Go client pays a tenth | **6,464 / 5,105** | 0 | **18 / 16.8** |
+
+The region's p99 stays at 1.0 to 1.8 s. **With the Go client the aim of 300 ms is missed.** In traced runs its answers took 200 to 270 KB a second, acceptances up to 110 and the validators 60. That leaves the read node too little to catch up.
+Part of the gain without it comes from the load's own questions, which no real wallet asks in that form.
 
 ## What is left
 
