@@ -122,6 +122,7 @@ Bugs have [a journal of their own](bugs/README.md).
 | [requests-paid-once](requests-paid-once.md) | A mark in the salt lets the ledger pay a request once, also for older wallets, and a record outlasts the history. |
 | [payouts](payouts.md) | Rows that are paid once without a local file, one proof for a payroll, and 10,000 calls of the SDK at once. |
 | [fences](fences.md) | A decline rules out its account's earlier attempts, so it is safe with its block. Shops and wallets can cancel. |
+| [homes](homes.md) | A header commits to slices, so a small node can prove that none of its shops' payments is missing. |
 | [payment-requests](payment-requests.md) | A salt keeps two orders apart, and the shop's request makes two taps one purchase. |
 | [silent-connections](silent-connections.md) | A power loss closes no connection, and two Go clients kept theirs. |
 | [stock-wallets-pay-once](stock-wallets-pay-once.md) | A transfer that may execute gets its hash, and the calls around it wait instead of failing. |
