@@ -23,6 +23,8 @@ type follower struct {
 	wakeAt, busyUntil time.Duration
 	// decoded is the latest that it has begun to decode. A second copy costs nothing.
 	decoded *partial
+	stalls  tree.StallMeter
+	napping bool
 	// verdictsChecked counts the accepted sub-blocks whose verdicts it has been held to.
 	verdictsChecked int
 }
@@ -44,11 +46,7 @@ func (s *server) stopFollower() {
 }
 
 func progressOf(head, locked *partial) tree.Progress {
-	made := head.Due()
-	return tree.Progress{
-		Head: tipOf(head), Locked: locked.Seq, Made: time.Duration(made.UnixNano()),
-		Unlocked: made.Sub(locked.Due()), Unfinal: made.Sub((locked.final().Slot + 1).Start()),
-	}
+	return tree.ProgressOf(&head.Header, &locked.Header, &locked.final().Header)
 }
 
 // report tells the tree of something that happened on a link, unless the read node has closed that or died.

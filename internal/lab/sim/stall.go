@@ -6,6 +6,7 @@ import (
 
 	"kestrel/internal/lab/scenario"
 	"kestrel/internal/protocol/health"
+	"kestrel/internal/protocol/tree"
 )
 
 // stall stops the node again and again, for as long as the fault is in force.
@@ -13,6 +14,9 @@ func (s *server) stall(in *injection) {
 	w := s.w
 	running, stopped := scenario.DrawStall(in.Percent, w.Rand)
 	s.setSpeed()
+	if f := s.follower; f != nil && !f.napping {
+		f.nap(in)
+	}
 	w.after(running, func() {
 		if !slices.Contains(s.run.inForce, in) {
 			return
@@ -21,6 +25,19 @@ func (s *server) stall(in *injection) {
 			s.validator.process.pause(stopped)
 		}
 		w.after(stopped, func() { s.stall(in) })
+	})
+}
+
+// nap measures a read node's stalls, while there can be any.
+func (f *follower) nap(in *injection) {
+	began := f.w.now
+	f.napping = true
+	f.after(tree.Nap, func() {
+		stalling := f.stalls.Woke(f.w.now - began)
+		f.node.Stalling(stalling)
+		if f.napping = stalling || slices.Contains(f.run.inForce, in); f.napping {
+			f.nap(in)
+		}
 	})
 }
 

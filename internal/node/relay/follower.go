@@ -93,7 +93,7 @@ type Follower struct {
 	busy     monitor.StepTimer
 	contacts *contacts
 	jumbo    jumboPolicy
-	stalls   stallWatch
+	stalling atomic.Bool
 	// unstripedUntil is the time.Duration before which no link opens subflows.
 	unstripedUntil atomic.Int64
 
@@ -209,7 +209,7 @@ func (f *Follower) Run(ctx context.Context) error {
 	defer f.group.Wait()
 	defer cancel()
 	defer f.config.Store.Commit()
-	f.group.Go(func() { f.stalls.run(ctx) })
+	f.group.Go(func() { f.watchForStalls(ctx) })
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for f.config.Store.Err() == nil {
@@ -234,13 +234,20 @@ func (f *Follower) Run(ctx context.Context) error {
 	return f.config.Store.Err()
 }
 
+func (f *Follower) watchForStalls(ctx context.Context) {
+	var meter tree.StallMeter
+	for began := time.Now(); wait.For(ctx, tree.Nap); began = time.Now() {
+		f.stalling.Store(meter.Woke(time.Since(began)))
+	}
+}
+
 // Step returns how long Run has been in its present step.
 func (f *Follower) Step() time.Duration { return f.busy.Elapsed() }
 
 // step lets the tree decide, and publishes the result.
 func (f *Follower) step(ctx context.Context) (again time.Duration) {
 	now := f.server.now()
-	f.node.Stalling(f.stalls.stalling.Load())
+	f.node.Stalling(f.stalling.Load())
 	actions, again := f.node.Step(now)
 	for _, action := range actions {
 		f.perform(ctx, now, action)
@@ -303,7 +310,7 @@ func (f *Follower) publish(now time.Duration) {
 	next := &outlook{View: f.node.View(), head: f.config.Replica.Head().Header, neighbours: f.node.Referrals(now)}
 	if last := f.server.outlook.Load(); next.Slow && last != nil && !last.Slow {
 		f.slowness.Do(func() {
-			f.config.Log.Warn("this node is slow, so it sends its clients and followers elsewhere", "host_stalls", f.stalls.stalling.Load(), "own_delay", next.Work)
+			f.config.Log.Warn("this node is slow, so it sends its clients and followers elsewhere", "host_stalls", f.stalling.Load(), "own_delay", next.Work)
 		})
 	}
 	f.server.publish(next)

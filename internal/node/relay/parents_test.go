@@ -121,23 +121,6 @@ func TestOnlyATrueCopySparesTheNextItsDecoding(t *testing.T) {
 	}
 }
 
-func TestAHostStallsOnlyIfItOftenStops(t *testing.T) {
-	var w stallWatch
-	after := func(naps, every int, late time.Duration) bool {
-		for i := range naps {
-			if i%every == 0 {
-				w.note(late)
-			} else {
-				w.note(time.Millisecond)
-			}
-		}
-		return w.stalling.Load()
-	}
-	if paused, limping, healed := after(10, 10, time.Minute), after(80, 2, 20*time.Millisecond), after(400, 1, 0); paused || !limping || healed {
-		t.Errorf("after one pause it stalls: %v; on half of its time: %v; afterwards: %v", paused, limping, healed)
-	}
-}
-
 func TestOnlyFollowersThatKnowTheBitAreToldOfSlowness(t *testing.T) {
 	for _, version := range []chain.Protocol{slowSince - 1, slowSince} {
 		memnet.Run(t, fmt.Sprint("version ", version), func(t *testing.T) {

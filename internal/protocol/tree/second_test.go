@@ -123,3 +123,20 @@ func TestOnlyARoomyLinkCarriesASecondStream(t *testing.T) {
 		}
 	}
 }
+
+func TestAHostStallsOnlyIfItOftenStops(t *testing.T) {
+	var meter tree.StallMeter
+	after := func(naps, every int, stop time.Duration) (stalling bool) {
+		for i := range naps {
+			late := ms
+			if i%every == 0 {
+				late = stop
+			}
+			stalling = meter.Woke(tree.Nap + late)
+		}
+		return stalling
+	}
+	if paused, limping, healed := after(10, 10, time.Minute), after(80, 2, 20*ms), after(400, 1, 0); paused || !limping || healed {
+		t.Errorf("after one pause it stalls: %v; on half of its time: %v; afterwards: %v", paused, limping, healed)
+	}
+}
