@@ -41,7 +41,7 @@ func (s *slowSigns) note(now time.Duration, from Link) {
 
 // watchCrossing notes a far neighbour that has had its time and sent nothing, and judges the link.
 func (n *Node) watchCrossing(now time.Duration) {
-	if from := n.farSender(); from != nil && now-max(n.advanced, n.watch.since) > 30*time.Millisecond {
+	if from := n.farSender(); from != nil && now-max(n.advanced, n.watch.since) > lateAfter {
 		n.slow.note(now, from.link)
 	}
 	n.thin.note(now, n.deficit(), now < n.slow.until && n.crossingUnderWay(now))

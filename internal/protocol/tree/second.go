@@ -23,9 +23,6 @@ const (
 	crowdedRest          = time.Minute
 )
 
-// onlyAnnounces has every neighbour but the upstream send just its status, until the upstream is late by a few milliseconds.
-const onlyAnnounces = true
-
 // parents may hold nil.
 func (n *Node) parents() [2]*neighbour { return [2]*neighbour{n.second, n.upstream} }
 
@@ -44,9 +41,6 @@ func (n *Node) rankParents(now time.Duration) {
 	if n.second.status.Room < Crowded {
 		// One that has come in need leaves a crowded node first, and then the others one by one.
 		n.seatUntil = now + moveWait + time.Duration(n.id%16)*moveWait/8
-	}
-	if onlyAnnounces {
-		n.seatUntil = 0
 	}
 	if n.secondIsFit(now) {
 		n.fitAt = now
@@ -132,7 +126,7 @@ func (n *Node) releaseSecond(now time.Duration) {
 
 // seekSecond takes a second parent before it is needed, or a better one. It takes only a place that is free.
 func (n *Node) seekSecond(now time.Duration) {
-	if onlyAnnounces || n.asked != nil || now < n.secondAt || !n.upstream.sound(now) || n.upstream.crossing() >= roomyWay || !n.hasRoom(now) {
+	if n.asked != nil || now < n.secondAt || !n.upstream.sound(now) || n.upstream.crossing() >= roomyWay || !n.hasRoom(now) {
 		return
 	}
 	// A second should not stall together with the upstream, but above all it should spare the link between regions.
