@@ -126,7 +126,7 @@ func (n *Node) Heard(now time.Duration, link Link, status Status) {
 		return
 	}
 	from.candidate.failures = 0
-	if from.toll() > 0 && from.queued > 2*lateNoise && from.queued < maxRoundTrip {
+	if from.toll() > 0 && from.queued > 2*lateNoise && from.queued < maxRoundTrip && !n.own.stalling {
 		n.slow.note(now, link)
 	}
 	if from != n.upstream && last != (Tip{}) && status.Head.Seq > last.Seq {

@@ -136,7 +136,7 @@ func (n *Node) seekSecond(now time.Duration) {
 	best := n.second
 	for _, other := range n.neighbours {
 		// A second is seldom first, so a few milliseconds are not worth a change.
-		matters := n.second == nil || other.toll() < n.second.toll() || other.slowness() < n.second.slowness()
+		matters := n.second == nil || (other.toll() < n.second.toll() || other.slowness() < n.second.slowness()) && cost(other)+sharedPenalty < cost(n.second)
 		if matters && !n.Follows(other.link) && other.wouldTake(now, n.id, false) && other.sound(now) && other.keepsUp(now, n.progress) &&
 			other.independent(n.upstream, n.id) && other.crossing() < roomyWay && (best == nil || cost(other) < cost(best)) {
 			best = other
