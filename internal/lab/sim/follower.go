@@ -90,7 +90,7 @@ func (f *follower) perform(action tree.Action) {
 		s.conn.send(f.host, smallBytes, func() { s.answerPing(now) })
 	case tree.Follow:
 		f.w.say("r%d asks to follow host %d: %s", f.id-f.w.size, s.server.id, action.Reason)
-		s.conn.send(f.host, smallBytes, func() { s.answerFollow(head, locked, action.Urgent) })
+		s.conn.send(f.host, smallBytes, func() { s.answerFollow(head, locked, action.Need) })
 	case tree.Unfollow:
 		s.conn.send(f.host, smallBytes, s.unfollow)
 	case tree.Close:

@@ -174,6 +174,7 @@ func (f *feed) lacksHead() bool {
 type session struct {
 	feed
 	link   tree.Link
+	seat   tree.Seat
 	client *follower
 	pings  int
 	toldAt time.Duration
@@ -207,9 +208,9 @@ func (s *session) answerPing(echo time.Duration) {
 	s.pings++
 }
 
-func (s *session) answerFollow(head, locked *partial, urgent bool) {
+func (s *session) answerFollow(head, locked *partial, need tree.Need) {
 	w := s.server.w
-	granted := s.sent != nil || s.server.seats.Take(w.now, urgent)
+	granted := s.server.seats.Take(w.now, &s.seat, need)
 	s.reply(func(node *tree.Node) { node.Answered(w.now, s.link, granted) })
 	if granted {
 		s.sent, s.sentLock = head, locked
@@ -218,10 +219,8 @@ func (s *session) answerFollow(head, locked *partial, urgent bool) {
 }
 
 func (s *session) unfollow() {
-	if s.sent != nil {
-		s.sent = nil
-		s.server.seats.Vacate(s.server.w.now)
-	}
+	s.sent = nil
+	s.server.seats.Vacate(s.server.w.now, &s.seat)
 }
 
 func (s *session) end() {
@@ -234,7 +233,8 @@ func (s *session) end() {
 // tell sends the server's status.
 func (s *session) tell(echo time.Duration) {
 	server, w := s.server, s.server.w
-	status := tree.Status{Clock: w.now, Echo: echo, Age: tree.MaxAge, Head: tipOf(server.head), Room: server.seats.Room(w.now), Path: []tree.ID{server.treeID()}}
+	status := tree.Status{Clock: w.now, Echo: echo, Age: tree.MaxAge, Head: tipOf(server.head), Path: []tree.ID{server.treeID()}}
+	status.Room, status.Spare = server.seats.Offer(w.now, s.seat)
 	if f := server.follower; f != nil {
 		status.Age, status.Path, status.Lane, status.Cost = f.view.Age(w.now), f.view.Path, f.view.Lane, f.view.Cost
 		status.Slow = f.view.Slow

@@ -109,6 +109,6 @@ func (f *Follower) restore(from *uplink) error {
 	if !d.loaded {
 		f.node.Loading(f.server.now())
 	}
-	f.follow(from, true)
+	f.follow(from, tree.Urgent)
 	return nil
 }

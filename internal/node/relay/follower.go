@@ -286,7 +286,7 @@ func (f *Follower) perform(ctx context.Context, now time.Duration, action tree.A
 		to.sendFork(fork.Announce(f.config.Replica.Chain))
 	case tree.Follow:
 		f.config.Log.Info("asking to follow", "url", action.URL, "reason", action.Reason)
-		f.follow(to, action.Urgent)
+		f.follow(to, action.Need)
 	case tree.Unfollow:
 		to.followed.Store(false)
 		to.send(unfollow{}.encode())
@@ -298,8 +298,8 @@ func (f *Follower) perform(ctx context.Context, now time.Duration, action tree.A
 	}
 }
 
-func (f *Follower) follow(to *uplink, urgent bool) {
-	order := &follow{urgent: urgent, locked: f.progress().Locked, snapshot: f.config.Replica.Download().Resume(), cursor: f.chooser.Cursor()}
+func (f *Follower) follow(to *uplink, need tree.Need) {
+	order := &follow{need: need, locked: f.progress().Locked, snapshot: f.config.Replica.Download().Resume(), cursor: f.chooser.Cursor()}
 	order.snapshotCost = f.snapshots.cost()
 	to.followed.Store(true)
 	to.askedToFollow.Store(true)

@@ -61,7 +61,7 @@ type ping time.Duration
 // A follow asks for the stream. Locked lets the server judge whether a snapshot is quicker,
 // and snapshot says how much of one the follower has already.
 type follow struct {
-	urgent bool
+	need   tree.Need
 	locked uint64
 	// snapshotCost is how many more partial blocks a snapshot must save than usual, because the follower's last one was slow.
 	snapshotCost uint64
@@ -84,10 +84,10 @@ type status struct {
 	sameHead bool
 }
 
-// slowBit, in the byte of a status's room, is only for followers that implement slowSince.
+// These bits, in the byte of a status's room, are only for followers that implement bitsSince.
 const (
-	slowBit                  = 0x80
-	slowSince chain.Protocol = 5
+	slowBit, spareBit                = 0x80, 0x40
+	bitsSince         chain.Protocol = 5
 )
 
 // A grant answers a follow.
@@ -133,7 +133,7 @@ type answer struct {
 func (p ping) encode() []byte { return appendTime([]byte{kindPing}, time.Duration(p)) }
 
 func (f *follow) encode() []byte {
-	b := binary.AppendUvarint(chain.AppendBool([]byte{kindFollow}, f.urgent), f.locked)
+	b := binary.AppendUvarint([]byte{kindFollow, byte(f.need)}, f.locked)
 	b = binary.AppendUvarint(b, f.snapshotCost)
 	return append(f.snapshot.Append(b), f.cursor.String()...)
 }
@@ -160,7 +160,8 @@ func decodeUpward(data []byte) (message any, err error) {
 	case kindPing:
 		message = ping(readTime(d))
 	case kindFollow:
-		f := &follow{urgent: d.Bool(), locked: d.Uvarint(), snapshotCost: min(d.Uvarint(), math.MaxUint32)}
+		f := &follow{need: tree.Need(d.Uint8()), locked: d.Uvarint(), snapshotCost: min(d.Uvarint(), math.MaxUint32)}
+		d.Require(f.need <= tree.Spare, "no such need")
 		f.snapshot.Read(d)
 		if f.cursor, err = replica.ParseCursor(string(d.Rest())); err != nil {
 			return nil, err
@@ -196,6 +197,9 @@ func (s *status) encode() []byte {
 	if s.Slow {
 		room |= slowBit
 	}
+	if s.Spare {
+		room |= spareBit
+	}
 	b = append(binary.AppendUvarint(b, s.Oldest), byte(s.Lane), room, byte(len(s.Path)))
 	for _, id := range s.Path {
 		b = binary.BigEndian.AppendUint64(b, uint64(id))
@@ -212,7 +216,7 @@ func readStatus(d *chain.Decoder) *status {
 	s.Clock, s.Echo, s.Age, s.Cost = readTime(d), readTime(d), readTime(d), min(readTime(d), tree.MaxAge)
 	s.Oldest, s.Lane = d.Uvarint(), chain.Validator(d.Uint8())
 	room := d.Uint8()
-	s.Room, s.Slow = tree.Room(room&^slowBit), room&slowBit != 0
+	s.Room, s.Slow, s.Spare = tree.Room(room&^(slowBit|spareBit)), room&slowBit != 0, room&spareBit != 0
 	s.Path = make([]tree.ID, d.Uint8())
 	for i := range s.Path {
 		s.Path[i] = tree.ID(d.Uint64())

@@ -24,7 +24,7 @@ func samples() (network *chaintest.Network, upward, downward []encoder, signed [
 	node, purchase := network.NewNode(replica.Options{}), network.Purchase(0, 1, 5)
 	link := node.Finalize(purchase)
 	upward = []encoder{
-		ping(time.Second), unfollow{}, &follow{urgent: true, locked: 1, snapshotCost: 900, cursor: node.End()},
+		ping(time.Second), unfollow{}, &follow{need: tree.Urgent, locked: 1, snapshotCost: 900, cursor: node.End()},
 		&submit{id: 7, payment: purchase.Sign(network.Network.ID, 2, 9, network.AccountKeys[0])},
 	}
 	downward = []encoder{

@@ -121,8 +121,8 @@ func TestOnlyATrueCopySparesTheNextItsDecoding(t *testing.T) {
 	}
 }
 
-func TestOnlyFollowersThatKnowTheBitAreToldOfSlowness(t *testing.T) {
-	for _, version := range []chain.Protocol{slowSince - 1, slowSince} {
+func TestOnlyFollowersThatKnowThemGetTheNewBitsOfAStatus(t *testing.T) {
+	for _, version := range []chain.Protocol{bitsSince - 1, bitsSince} {
 		memnet.Run(t, fmt.Sprint("version ", version), func(t *testing.T) {
 			r := newRig(t, replica.Options{})
 			v := r.validator()
@@ -139,7 +139,7 @@ func TestOnlyFollowersThatKnowTheBitAreToldOfSlowness(t *testing.T) {
 				if data[0] != kindStatus {
 					return nil
 				}
-				if got := readStatus(chain.NewDecoder(data[1:])); got.Slow != (version == slowSince) || got.Room != tree.Open {
+				if got := readStatus(chain.NewDecoder(data[1:])); got.Slow != (version == bitsSince) || got.Spare != got.Slow || got.Room != tree.Open {
 					t.Errorf("a follower of version %d was told %+v", version, got.Status)
 				}
 				return io.EOF

@@ -159,7 +159,7 @@ func (s *Server) passOn(unexecuted *frame) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for session := range s.sessions {
-		if session.seated {
+		if session.seat.Taken() {
 			session.nudge()
 		}
 	}
@@ -202,7 +202,7 @@ func (s *Server) admitSubflow(name string) *stripe.Sender {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for session := range s.sessions {
-		if session.seated && session.name == name && session.subflows < stripe.Subflows {
+		if session.seat.Taken() && session.name == name && session.subflows < stripe.Subflows {
 			session.subflows++
 			return session.link
 		}
@@ -228,7 +228,7 @@ func (s *Server) now() time.Duration { return time.Since(s.started) + s.suspende
 
 // status reads the clock first, so that a pause in the middle makes it look older, not newer.
 func (s *Server) status() *status {
-	result := &status{Status: tree.Status{Clock: s.now(), Age: tree.MaxAge, Room: s.room()}}
+	result := &status{Status: tree.Status{Clock: s.now(), Age: tree.MaxAge}}
 	if outlook := s.outlook.Load(); outlook != nil {
 		result.header, result.Age = outlook.head, outlook.Age(result.Clock)
 		result.Path, result.Lane, result.Cost, result.Slow = outlook.Path, outlook.Lane, outlook.Cost, outlook.Slow
@@ -309,23 +309,18 @@ func (s *Server) leave(session *session) {
 	delete(s.sessions, session)
 }
 
-// seat makes the session a follower, if it is not one yet and there is room.
-func (s *Server) seat(session *session, urgent bool) bool {
+// admit makes the session a follower, if it is not one yet and there is room.
+func (s *Server) admit(session *session, need tree.Need) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	session.seated = session.seated || s.seats.Take(s.now(), urgent)
-	return session.seated
+	return s.seats.Take(s.now(), &session.seat, need)
 }
 
 func (s *Server) unseat(session *session) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if session.seated {
-		session.seated = false
-		s.seats.Vacate(s.now())
-		if session.subflows > 0 {
-			session.link.Close()
-		}
+	if s.seats.Vacate(s.now(), &session.seat); session.subflows > 0 {
+		session.link.Close()
 	}
 }
 
@@ -335,8 +330,8 @@ func (s *Server) followerCount() int {
 	return s.seats.Taken()
 }
 
-func (s *Server) room() tree.Room {
+func (s *Server) offer(to *session) (room tree.Room, spare bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.seats.Room(s.now())
+	return s.seats.Offer(s.now(), to.seat)
 }

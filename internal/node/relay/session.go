@@ -13,6 +13,7 @@ import (
 	"kestrel/chain"
 	"kestrel/internal/node/rpc"
 	"kestrel/internal/protocol/fork"
+	"kestrel/internal/protocol/tree"
 	"kestrel/internal/transport/stripe"
 )
 
@@ -35,7 +36,7 @@ type session struct {
 	// protocol is the latest that the follower implements.
 	protocol chain.Protocol
 	// The server's mutex guards these two.
-	seated   bool
+	seat     tree.Seat
 	subflows int
 
 	// lastHeader is the latest that was sent, in a status or a partial block. Its mutex is held while sending one.
@@ -100,7 +101,7 @@ func (s *session) receive(data []byte) error {
 		}
 		s.pings++
 	case *follow:
-		granted := !s.server.halted() && s.server.seat(s, request.urgent)
+		granted := !s.server.halted() && s.server.admit(s, request.need)
 		s.sendUrgent(grant(granted).encode())
 		if granted {
 			s.order.Store(request)
@@ -179,7 +180,9 @@ func (s *session) sendStatus(echo time.Duration) chain.Hash {
 	defer s.headerMutex.Unlock()
 	status := s.server.status()
 	status.Echo, status.sameHead = echo, status.header == s.lastHeader
-	status.Slow = status.Slow && s.protocol >= slowSince
+	if status.Room, status.Spare = s.server.offer(s); s.protocol < bitsSince {
+		status.Slow, status.Spare = false, false
+	}
 	if outlook := s.server.outlook.Load(); outlook != nil && echo != 0 {
 		status.Vacancy = outlook.Vacancy
 	}

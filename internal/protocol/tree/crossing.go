@@ -101,7 +101,7 @@ func (n *Node) sharesCrossing(now time.Duration) bool {
 	if !history && (!n.thin.holds(now) || now-max(n.advanced, n.watch.since) >= patience) {
 		return false
 	}
-	best := n.bestOffer(now, true, n.deficit() > 0)
+	best := n.bestOffer(now, Urgent, n.deficit() > 0)
 	return best == nil || best.toll() > 0
 }
 

@@ -160,8 +160,8 @@ func (n *neighbour) leadsThrough(self ID) bool {
 }
 
 // wouldTake reports whether the neighbour could become a parent.
-func (n *neighbour) wouldTake(now time.Duration, self ID, urgent bool) bool {
-	return n.measured() && !n.silent(now) && !n.leadsThrough(self) && n.status.Room.admits(urgent) && now-n.refused >= refusalRest
+func (n *neighbour) wouldTake(now time.Duration, self ID, need Need) bool {
+	return n.measured() && !n.silent(now) && !n.leadsThrough(self) && admits(n.status.Room, n.status.Spare, need) && now-n.refused >= refusalRest
 }
 
 // overlap is the penalty for the nodes that the neighbour's path shares with another.

@@ -43,7 +43,7 @@ type Action struct {
 	Verb   Verb
 	Link   Link
 	URL    string
-	Urgent bool   // of Follow: we have no working upstream
+	Need   Need   // of Follow
 	Reason string // of Follow and Close, for the log
 }
 
@@ -161,9 +161,9 @@ func (n *Node) Answered(now time.Duration, link Link, granted bool) {
 		return
 	}
 	from.delivered = n.progress.Head
-	if n.watch.forSecond && n.upstream != nil {
+	if n.watch.beside && n.upstream != nil {
 		n.releaseSecond(now)
-		if n.second, n.fitAt, n.seatUntil = from, now, 0; from.status.Room == Filled {
+		if n.second, n.fitAt, n.seatUntil = from, now, 0; from.status.Room == Filled && n.watch.need == Urgent {
 			from.status.Room = Crowded // as its next status will say
 		}
 	} else {

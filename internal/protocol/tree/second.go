@@ -137,12 +137,13 @@ func (n *Node) seekSecond(now time.Duration) {
 	for _, other := range n.neighbours {
 		// A second is seldom first, so a few milliseconds are not worth a change.
 		matters := n.second == nil || (other.toll() < n.second.toll() || other.slowness() < n.second.slowness()) && cost(other)+sharedPenalty < cost(n.second)
-		if matters && !n.Follows(other.link) && other.wouldTake(now, n.id, false) && other.sound(now) && other.keepsUp(now, n.progress) &&
+		if matters && !n.Follows(other.link) && other.wouldTake(now, n.id, Spare) && other.sound(now) && other.keepsUp(now, n.progress) &&
 			other.independent(n.upstream, n.id) && other.crossing() < roomyWay && (best == nil || cost(other) < cost(best)) {
 			best = other
 		}
 	}
 	if best != n.second {
-		n.ask(now, best, forSecond, "as a second parent")
+		n.ask(now, best, Spare, "as a second parent")
+		n.watch.beside = true
 	}
 }

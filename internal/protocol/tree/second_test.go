@@ -91,7 +91,7 @@ func TestOnlyARoomyLinkCarriesASecondStream(t *testing.T) {
 			seq++
 			tip := tree.Tip{Term: 1, Seq: seq}
 			for _, link := range links {
-				status := tree.Status{Clock: now - 50*ms, Echo: now - 51*ms, Head: tree.Tip{Term: 1, Seq: seq - 1}, Path: []tree.ID{tree.ID(link + 1)}}
+				status := tree.Status{Clock: now - 50*ms, Echo: now - 51*ms, Head: tree.Tip{Term: 1, Seq: seq - 1}, Spare: true, Path: []tree.ID{tree.ID(link + 1)}}
 				node.Heard(status.Clock, link, status)
 				if status.Clock, status.Echo, status.Head = now, 0, tip; node.Follows(link) {
 					status.Clock -= crossing
@@ -138,5 +138,17 @@ func TestAHostStallsOnlyIfItOftenStops(t *testing.T) {
 	}
 	if paused, limping, healed := after(10, 10, time.Minute), after(80, 2, 20*ms), after(400, 1, 0); paused || !limping || healed {
 		t.Errorf("after one pause it stalls: %v; on half of its time: %v; afterwards: %v", paused, limping, healed)
+	}
+}
+
+func TestASecondStreamKeepsNobodyFromAValidator(t *testing.T) {
+	seats := tree.Seats{Capacity: tree.ValidatorCapacity}
+	var spare, another, first tree.Seat
+	if !seats.Take(0, &spare, tree.Spare) || seats.Take(0, &another, tree.Spare) || !seats.Take(0, &first, tree.Better) {
+		t.Fatalf("the places are %+v, %+v and %+v", spare, another, first)
+	}
+	toSpare, _ := seats.Offer(0, spare)
+	if toFirst, _ := seats.Offer(0, first); toSpare != tree.Crowded || toFirst != tree.Filled {
+		t.Errorf("the spare is told %d, and the other %d", toSpare, toFirst)
 	}
 }

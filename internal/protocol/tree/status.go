@@ -81,6 +81,8 @@ type Status struct {
 	Lane chain.Validator
 	Cost time.Duration
 	Room Room
+	// Spare says that the sender would take a follower that has another parent.
+	Spare bool
 	// Slow says that the sender's own host or backlog delays what it passes on.
 	Slow bool
 	// Vacancy comes only with an Echo, and may be empty.

@@ -47,7 +47,7 @@ func (n *Node) chargeTurns(now time.Duration) {
 
 // nextInTurn returns a neighbour that is ahead and whose source has had fewer turns than the upstream's, or nil.
 func (n *Node) nextInTurn(now time.Duration) *neighbour {
-	if best := n.bestOffer(now, true, true); best != nil && n.upstream != nil && n.turns.taken(best) < n.turns.taken(n.upstream) {
+	if best := n.bestOffer(now, Urgent, true); best != nil && n.upstream != nil && n.turns.taken(best) < n.turns.taken(n.upstream) {
 		return best
 	}
 	return nil
@@ -61,7 +61,7 @@ func (n *Node) LoadingSlowly(now time.Duration) {
 	}
 	n.turns.slow[sourceOf(n.upstream)] = true
 	for _, other := range n.neighbours {
-		if other.candidate.seed && !n.turns.slow[sourceOf(other)] && other.ahead() && other.status.Room.admits(true) {
+		if other.candidate.seed && !n.turns.slow[sourceOf(other)] && other.ahead() && other.status.Room != Full {
 			return
 		}
 	}

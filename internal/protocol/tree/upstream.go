@@ -66,9 +66,10 @@ type watch struct {
 	// moveAt is set while another neighbour looks better: if that lasts until then, we move.
 	moveAt time.Duration
 
-	// asked is when the last Follow was sent, and forSecond whether the upstream was to stay.
-	asked     time.Duration
-	forSecond bool
+	// asked is when the last Follow was sent, need what it said, and beside whether the upstream was to stay.
+	asked  time.Duration
+	need   Need
+	beside bool
 	// roundTrip is that to whom it was sent, as it was then. By its echoes a neighbour can claim any, and so any patience.
 	roundTrip time.Duration
 }
@@ -81,13 +82,13 @@ func (n *Node) chooseUpstream(now time.Duration) {
 		n.drop(now, n.asked, faultRest, "it did not answer")
 	}
 	if n.upstream == nil {
-		if best := n.bestOffer(now, true, false); best != nil {
-			n.ask(now, best, inNeed, "no upstream")
+		if best := n.bestOffer(now, Urgent, false); best != nil {
+			n.ask(now, best, Urgent, "no upstream")
 		}
 		return
 	}
 	if next := n.nextInTurn(now); next != nil && now >= n.watch.since {
-		n.ask(now, next, inNeed, "the last one has had its turn, and this node is still behind")
+		n.ask(now, next, Urgent, "the last one has had its turn, and this node is still behind")
 		return
 	}
 	if n.watchCrossing(now); n.sharesCrossing(now) {
@@ -95,11 +96,12 @@ func (n *Node) chooseUpstream(now time.Duration) {
 	}
 	if best := n.sounderNeighbour(now); best != nil {
 		n.upstream.candidate.faulted = now
-		n.ask(now, best, inNeed|forSecond, "no parent has word from a current validator")
+		n.ask(now, best, Urgent, "no parent has word from a current validator")
+		n.watch.beside = true
 		return
 	}
 	if n.late(now) {
-		if best := n.bestOffer(now, true, true); best != nil {
+		if best := n.bestOffer(now, Urgent, true); best != nil {
 			n.replaceLate(now, best)
 			return
 		}
@@ -112,10 +114,10 @@ func (n *Node) chooseUpstream(now time.Duration) {
 		fault, mustBeAhead = "brought no certificates", false
 	}
 	if fault != "" {
-		if best := n.bestOffer(now, true, mustBeAhead); best != nil {
+		if best := n.bestOffer(now, Urgent, mustBeAhead); best != nil {
 			n.upstream.candidate.faulted = now
 			n.drop(now, n.upstream, faultRest, fault)
-			n.ask(now, best, inNeed, "the last one "+fault)
+			n.ask(now, best, Urgent, "the last one "+fault)
 		}
 		return
 	}
@@ -127,19 +129,20 @@ func (n *Node) chooseUpstream(now time.Duration) {
 func (n *Node) replaceLate(now time.Duration, other *neighbour) {
 	if other.status.Head.Seq > n.progress.Head.Seq+SnapshotGain { // It will send a snapshot, which only the upstream may.
 		n.upstream.candidate.faulted = now
-		n.ask(now, other, inNeed, "the upstream is late, and this node is far behind")
+		n.ask(now, other, Urgent, "the upstream is late, and this node is far behind")
 		return
 	}
 	if n.second != nil {
 		n.second.candidate.faulted = now
 	}
-	n.ask(now, other, inNeed|forSecond, "the upstream is late")
+	n.ask(now, other, Urgent, "the upstream is late")
+	n.watch.beside = true
 }
 
 // sounderNeighbour returns a sound neighbour, if the parents keep up without being current. Otherwise it returns nil. A validator with a slow disk does that.
 func (n *Node) sounderNeighbour(now time.Duration) (best *neighbour) {
 	if n.upstream.lapsed(now) && (n.second == nil || n.second.lapsed(now)) && now >= n.watch.since && n.deficit() <= catchingUp {
-		best = n.bestOffer(now, true, false)
+		best = n.bestOffer(now, Urgent, false)
 	}
 	if best == nil || !best.sound(now) {
 		n.watch.served = now
@@ -186,7 +189,11 @@ func (n *Node) losingGround(now time.Duration) bool {
 // improve moves to a neighbour that has been clearly nearer for a while.
 func (n *Node) improve(now time.Duration) {
 	up, w := n.upstream, &n.watch
-	best := n.bestOffer(now, up.status.Slow, n.deficit() > catchingUp) // A slow node's followers are in need.
+	need, reason := Better, "it is nearer"
+	if up.status.Slow {
+		need, reason = Urgent, "the upstream says that it is slow"
+	}
+	best := n.bestOffer(now, need, n.deficit() > catchingUp)
 	if second := n.second; second != nil && n.fitAt == now && (best == nil || n.offer(now, second) <= n.offer(now, best)) {
 		best = second
 	}
@@ -204,13 +211,10 @@ func (n *Node) improve(now time.Duration) {
 		if up.late > displacedBy {
 			up.candidate.faulted = now
 		}
-		switch {
-		case best == n.second:
+		if best == n.second {
 			n.swap(now)
-		case up.status.Slow:
-			n.ask(now, best, inNeed, "the upstream says that it is slow")
-		default:
-			n.ask(now, best, 0, "it is nearer")
+		} else {
+			n.ask(now, best, need, reason)
 		}
 	}
 }
@@ -241,9 +245,9 @@ func (n *neighbour) worthLeaving(offer time.Duration) bool {
 }
 
 // bestOffer returns the best neighbour that would take us and has something to give, or nil.
-func (n *Node) bestOffer(now time.Duration, urgent, mustBeAhead bool) (best *neighbour) {
+func (n *Node) bestOffer(now time.Duration, need Need, mustBeAhead bool) (best *neighbour) {
 	for _, other := range n.neighbours {
-		if n.Follows(other.link) || !other.wouldTake(now, n.id, urgent) {
+		if n.Follows(other.link) || !other.wouldTake(now, n.id, need) {
 			continue
 		}
 		if !other.ahead() && (mustBeAhead || !other.sound(now)) && !n.leadsTheWay(now, other) {
@@ -277,18 +281,8 @@ func (n *Node) offer(now time.Duration, other *neighbour) time.Duration {
 	return cost + other.status.Room.penalty()
 }
 
-// A request says why a neighbour is asked for its stream. The zero value is for a better upstream.
-type request uint8
-
-const (
-	// inNeed may take a place in reserve.
-	inNeed request = 1 << iota
-	// forSecond is for a stream beside the upstream's, in place of the second's.
-	forSecond
-)
-
-func (n *Node) ask(now time.Duration, other *neighbour, why request, reason string) {
-	n.asked, n.watch.asked, n.watch.forSecond = other, now, why&forSecond != 0
+func (n *Node) ask(now time.Duration, other *neighbour, need Need, reason string) {
+	n.asked, n.watch.asked, n.watch.need, n.watch.beside = other, now, need, false
 	n.watch.roundTrip = min(other.best.roundTrip, maxRoundTrip)
-	n.actions = append(n.actions, Action{Verb: Follow, Link: other.link, URL: other.candidate.url, Urgent: why&inNeed != 0, Reason: reason})
+	n.actions = append(n.actions, Action{Verb: Follow, Link: other.link, URL: other.candidate.url, Need: need, Reason: reason})
 }

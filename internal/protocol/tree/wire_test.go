@@ -17,7 +17,7 @@ type wire struct {
 	due            map[*host]time.Duration // of the last message to each end
 	cut            bool
 
-	seated bool
+	seat   tree.Seat
 	cursor uint64
 	pings  int
 	told   time.Duration
@@ -36,11 +36,11 @@ func (h *host) perform(action tree.Action) {
 		echo := h.clock()
 		to.send(h, func() { to.answerPing(echo) })
 	case tree.Follow:
-		if action.Urgent && h.node.Upstream() != 0 {
+		if action.Need == tree.Urgent && h.node.Upstream() != 0 {
 			w.races++
 		}
 		head := h.head
-		to.send(h, func() { to.answerFollow(head, action.Urgent) })
+		to.send(h, func() { to.answerFollow(head, action.Need) })
 	case tree.Unfollow:
 		to.send(h, to.unseat)
 	case tree.Close:
@@ -167,16 +167,15 @@ func (c *wire) answerPing(echo time.Duration) {
 	c.pings++
 }
 
-func (c *wire) answerFollow(head uint64, urgent bool) {
+func (c *wire) answerFollow(head uint64, need tree.Need) {
 	server, client := c.server, c.client
 	if !c.open() {
 		return
 	}
-	c.seated = c.seated || server.seats.Take(server.clock(), urgent)
-	if server.seats.Taken() > server.capacity.Followers+server.capacity.Reserve {
+	granted := server.seats.Take(server.clock(), &c.seat, need)
+	if server.seats.Taken() > server.capacity.Followers+server.capacity.Reserve+server.capacity.Spares {
 		server.world.t.Fatalf("%s has %d followers", server, server.seats.Taken())
 	}
-	granted := c.seated
 	c.send(server, func() {
 		if client.node.Answered(client.clock(), c.link, granted); granted {
 			client.world.moves++
@@ -186,12 +185,7 @@ func (c *wire) answerFollow(head uint64, urgent bool) {
 	c.pump()
 }
 
-func (c *wire) unseat() {
-	if c.seated {
-		c.seated = false
-		c.server.seats.Vacate(c.server.clock())
-	}
-}
+func (c *wire) unseat() { c.server.seats.Vacate(c.server.clock(), &c.seat) }
 
 // shown returns how much of the chain the server lets this client see.
 func (c *wire) shown() uint64 {
@@ -210,7 +204,7 @@ func (c *wire) shown() uint64 {
 
 func (c *wire) pump() {
 	client, forged := c.client, c.server.conduct == forging
-	for ; c.seated && c.cursor < max(c.shown(), c.server.executing); c.cursor++ {
+	for ; c.seat.Taken() && c.cursor < max(c.shown(), c.server.executing); c.cursor++ {
 		seq := c.cursor + 1
 		take := func() {
 			switch {
@@ -230,9 +224,10 @@ func (c *wire) pump() {
 func (c *wire) tell(echo time.Duration) {
 	w, server := c.server.world, c.server
 	status := tree.Status{
-		Clock: server.clock(), Echo: echo, Head: w.progress(c.shown()).Head, Room: server.seats.Room(server.clock()),
+		Clock: server.clock(), Echo: echo, Head: w.progress(c.shown()).Head,
 		Age: server.view.Age(server.clock()), Path: server.view.Path, Cost: server.view.Cost, Slow: server.view.Slow,
 	}
+	status.Room, status.Spare = server.seats.Offer(server.clock(), c.seat)
 	if server.validator {
 		status.Age, status.Path = 0, []tree.ID{server.id}
 		if w.now-server.advanced > validatorPatience || server.diskStuck {
