@@ -11,6 +11,8 @@ import (
 const (
 	// crossingPatience is how long a stream over a full link may stall, while TCP repairs its losses.
 	crossingPatience = 2 * time.Second
+	// slowAfter is how long a far neighbour may have more and send nothing, before that is a sign of a slow way.
+	slowAfter = 30 * time.Millisecond
 	// thinMemory is how long the link counts as thin after it has last held us back.
 	thinMemory = 15 * time.Second
 )
@@ -41,7 +43,7 @@ func (s *slowSigns) note(now time.Duration, from Link) {
 
 // watchCrossing notes a far neighbour that has had its time and sent nothing, and judges the link.
 func (n *Node) watchCrossing(now time.Duration) {
-	if from := n.farSender(); from != nil && now-max(n.advanced, n.watch.since) > lateAfter {
+	if from := n.farSender(); from != nil && now-max(n.advanced, n.watch.since) > slowAfter {
 		n.slow.note(now, from.link)
 	}
 	n.thin.note(now, n.deficit(), now < n.slow.until && n.crossingUnderWay(now))

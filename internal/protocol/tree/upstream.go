@@ -11,7 +11,7 @@ const SnapshotGain = 300
 
 const (
 	// lateAfter is how long another neighbour may be ahead, beyond what is usual, while the parents deliver nothing.
-	lateAfter = 30 * time.Millisecond
+	lateAfter = 10 * time.Millisecond
 	// When we are behind, the upstream must gain on the chain from one such period to the next.
 	gainPeriod   = 400 * time.Millisecond
 	loadingGrace = 2 * time.Second
@@ -159,7 +159,7 @@ func (n *Node) late(now time.Duration) bool {
 		return false
 	}
 	behind, active := n.View().behind, max(n.advanced, n.watch.since)
-	timeout := lateAfter + n.upstream.late
+	timeout := lateAfter + n.upstream.late + max(n.upstream.crossing(), 0) // On a thin link, a needless second stream costs time.
 	if n.second != nil {
 		timeout = max(timeout, lateAfter+n.second.late)
 	}
