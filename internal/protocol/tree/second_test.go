@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrel/internal/lab/netem"
 	"kestrel/internal/protocol/tree"
 )
 
@@ -16,7 +17,7 @@ func (h *host) second() *host {
 	return nil
 }
 
-// The lag is from the proposal. A race began only 30 ms after the news, and then took a round trip.
+// The second parent's copy has only the time of its way, which leaves none for asking.
 func TestNoSingleParentIsOnTheWayOfAPartialBlock(t *testing.T) {
 	for name, fail := range map[string]func(*host){
 		"freezes":   (*host).pause,
@@ -37,7 +38,7 @@ func TestNoSingleParentIsOnTheWayOfAPartialBlock(t *testing.T) {
 					for next := second.head + 1; second.head < next; {
 						w.run(ms)
 					}
-					if w.run(10 * ms); h.head < second.head || !h.current() {
+					if w.run(netem.RoundTrip(h.region, second.region)/2 + 4*ms); h.head < second.head || !h.current() {
 						w.t.Fatalf("at %s, %s has %d of its second parent's %d, and says %q", w.now, h, h.head, second.head, h.view.Stale(h.clock()))
 					}
 				}
