@@ -54,7 +54,7 @@ func (n *Node) Arrived(at time.Duration, link Link, tip Tip) {
 	if !n.progress.Lacks(from.delivered) {
 		from.waitingSince = at
 	}
-	if from == n.second && from.delivered.Seq <= n.upstream.delivered.Seq {
+	if from == n.second && !from.delivered.beyond(n.upstream.delivered) {
 		n.watch.level = max(n.watch.level, at)
 	}
 	if from.delivered = tip; from == n.upstream && n.deficit() <= catchingUp {

@@ -31,7 +31,7 @@ func (n *Node) rankParents(now time.Duration) {
 	if n.second == nil {
 		return
 	}
-	if n.second.delivered.Seq <= n.upstream.delivered.Seq || now < n.watch.since {
+	if !n.second.delivered.beyond(n.upstream.delivered) || now < n.watch.since {
 		n.watch.level = now
 	}
 	failed := now-n.watch.level > outpaced && !n.upstream.indispensable(now, n.progress, n.second) || n.second.outranks(now, n.upstream)

@@ -52,6 +52,11 @@ type Tip struct {
 	Seq  uint64
 }
 
+// beyond reports whether the tip is of a later term than the other, or further on in the same one.
+func (t Tip) beyond(other Tip) bool {
+	return t.Term > other.Term || t.Term == other.Term && t.Seq > other.Seq
+}
+
 // Progress is how far a node's own chain goes.
 type Progress struct {
 	Head   Tip
@@ -64,7 +69,7 @@ type Progress struct {
 
 // Lacks reports whether the tip would extend or supersede the chain.
 func (p Progress) Lacks(tip Tip) bool {
-	return tip.Seq > p.Locked && (tip.Term > p.Head.Term || tip.Term == p.Head.Term && tip.Seq > p.Head.Seq)
+	return tip.Seq > p.Locked && tip.beyond(p.Head)
 }
 
 // A Status is what a node tells everyone who is linked to it. Only Head can be verified.
