@@ -90,6 +90,8 @@ func (n *Node) need(now time.Duration) need {
 	}
 	served := n.upstream != nil && n.upstream.sound(now)
 	switch {
+	case (n.thin.holds(now) || now < n.slow.until) && n.upstream != nil && !served && !n.turns.overdue(now):
+		return exposed // Nobody looks sound through a full link, and each new neighbour would fill it further.
 	case usable == 0 && n.asked == nil && (n.upstream == nil || n.upstream.silent(now)):
 		return abandoned
 	case usable == 0 && !served:
