@@ -100,7 +100,11 @@ func (n *Node) sharesCrossing(now time.Duration) bool {
 		patience = unsoundAfter // Its word that it has more may be waiting behind a large partial block.
 	}
 	history := n.deficit() > catchingUp && n.upstream.fedFromAfar(now) && now-n.advanced <= crossingPatience // on any link, that should cross once
-	if !history && (!n.thin.holds(now) || now-max(n.advanced, n.watch.since) >= patience) {
+	thin := n.thin.holds(now)
+	if n.upstream.nearReader() && !n.upstream.silent(now) && (thin || now < n.slow.until) {
+		thin, patience = true, crossingPatience // It is as late as we are, and asks afar for both.
+	}
+	if !history && (!thin || now-max(n.advanced, n.watch.since) >= patience) {
 		return false
 	}
 	best := n.bestOffer(now, Urgent, n.deficit() > 0)

@@ -188,6 +188,8 @@ func (n *neighbour) toll() time.Duration {
 	return crossingPenalty
 }
 
+func (n *neighbour) nearReader() bool { return n.toll() == 0 && len(n.status.Path) > 1 }
+
 // fedFromAfar reports whether the neighbour is in our region, and its stream comes from another.
 func (n *neighbour) fedFromAfar(now time.Duration) bool {
 	return n.toll() == 0 && n.distance() >= regionGap && !n.silent(now)

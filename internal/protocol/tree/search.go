@@ -2,6 +2,7 @@ package tree
 
 import (
 	"cmp"
+	"slices"
 	"time"
 )
 
@@ -90,8 +91,8 @@ func (n *Node) need(now time.Duration) need {
 	}
 	served := n.upstream != nil && n.upstream.sound(now)
 	switch {
-	case (n.thin.holds(now) || now < n.slow.until) && n.upstream != nil && !served && !n.turns.overdue(now):
-		return exposed // Nobody looks sound through a full link, and each new neighbour would fill it further.
+	case (n.thin.holds(now) || now < n.slow.until) && n.upstream != nil && !served && !n.turns.overdue(now) && slices.ContainsFunc(n.neighbours, (*neighbour).nearReader):
+		return exposed // Nobody looks sound through a full link, and each new neighbour would fill it further. Only a near read node is worth that.
 	case usable == 0 && n.asked == nil && (n.upstream == nil || n.upstream.silent(now)):
 		return abandoned
 	case usable == 0 && !served:
@@ -211,7 +212,7 @@ func (n *Node) dialLimit(c *candidate) time.Duration {
 
 // standbyCost favours a neighbour that will not fail together with the upstream.
 func (n *Node) standbyCost(now time.Duration, other *neighbour) time.Duration {
-	if n.thin.holds(now) && other.toll() == 0 && len(other.status.Path) > 1 && !other.leadsThrough(n.id) {
+	if n.thin.holds(now) && other.nearReader() && !other.leadsThrough(n.id) {
 		return 0 // Over a thin link it matters more to find the read node whose stream we can share.
 	}
 	cost := n.offer(now, other)
