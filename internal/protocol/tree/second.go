@@ -44,7 +44,7 @@ func (n *Node) rankParents(now time.Duration) {
 	}
 	if n.secondIsFit(now) {
 		n.fitAt = now
-	} else if now-n.fitAt > unfitFor {
+	} else if now-n.fitAt > unfitFor && !n.isOnlyWayIn(now) {
 		n.dismissSecond(now)
 	}
 }
@@ -54,6 +54,12 @@ func (n *Node) secondIsFit(now time.Duration) bool {
 	return second.keepsUp(now, n.progress) && second.delivered.Seq+1 >= n.progress.Head.Seq &&
 		(second.sound(now) || !n.upstream.sound(now)) && // In a halt nobody is sound.
 		second.independent(n.upstream, n.id) && now <= n.seatUntil && second.crossing() < crowdedWay && n.hasRoom(now)
+}
+
+// isOnlyWayIn reports whether a near upstream has had nothing for a while, and the second is far. If the region is being cut off, that stream is the one to keep.
+func (n *Node) isOnlyWayIn(now time.Duration) bool {
+	idle := now - n.advanced
+	return n.second.toll() > n.upstream.toll() && !n.upstream.nearReader() && !n.upstream.ahead() && idle > silentAfter && idle < crossingPatience
 }
 
 // hasRoom reports whether nothing shows that the node's link is needed for the one stream.
