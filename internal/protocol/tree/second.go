@@ -7,8 +7,9 @@ import (
 	"kestrel/chain"
 )
 
-// A node has two parents if it can. Both send it the whole stream, and it takes each partial block and certificate from the first
+// A node has two parents if its region has two to offer. Both send it the whole stream, and it takes each partial block and certificate from the first
 // to bring it. So neither's stall, death or lie costs any time. The upstream is the one that gives the node its path, and takes its payments.
+// A far neighbour is a second only while the parents are late, since the link between regions may shrink at any time.
 const (
 	// An upstream has failed once the second is a whole beat ahead. Less comes from where the proposer happens to be.
 	outpaced = chain.PartialInterval
@@ -44,22 +45,16 @@ func (n *Node) rankParents(now time.Duration) {
 	}
 	if n.secondIsFit(now) {
 		n.fitAt = now
-	} else if now-n.fitAt > unfitFor && !n.isOnlyWayIn(now) {
+	} else if now-n.fitAt > unfitFor {
 		n.dismissSecond(now)
 	}
 }
 
 func (n *Node) secondIsFit(now time.Duration) bool {
 	second := n.second
-	return second.keepsUp(now, n.progress) && second.delivered.Seq+1 >= n.progress.Head.Seq &&
+	return second.toll() == 0 && second.keepsUp(now, n.progress) && second.delivered.Seq+1 >= n.progress.Head.Seq &&
 		(second.sound(now) || !n.upstream.sound(now)) && // In a halt nobody is sound.
 		second.independent(n.upstream, n.id) && now <= n.seatUntil && second.crossing() < crowdedWay && n.hasRoom(now)
-}
-
-// isOnlyWayIn reports whether a near upstream has had nothing for a while, and the second is far. If the region is being cut off, that stream is the one to keep.
-func (n *Node) isOnlyWayIn(now time.Duration) bool {
-	idle := now - n.advanced
-	return n.second.toll() > n.upstream.toll() && !n.upstream.nearReader() && !n.upstream.ahead() && idle > silentAfter && idle < crossingPatience
 }
 
 // hasRoom reports whether nothing shows that the node's link is needed for the one stream.
@@ -135,15 +130,15 @@ func (n *Node) seekSecond(now time.Duration) {
 	if n.asked != nil || now < n.secondAt || !n.upstream.sound(now) || n.upstream.crossing() >= roomyWay || !n.hasRoom(now) {
 		return
 	}
-	// A second should not stall together with the upstream, but above all it should spare the link between regions.
+	// A second should not stall together with the upstream.
 	cost := func(other *neighbour) time.Duration {
-		return n.offer(now, other) + other.toll() + min(other.overlap(n.path), sharedPenalty)
+		return n.offer(now, other) + min(other.overlap(n.path), sharedPenalty)
 	}
 	best := n.second
 	for _, other := range n.neighbours {
 		// A second is seldom first, so a few milliseconds are not worth a change.
-		matters := n.second == nil || (other.toll() < n.second.toll() || other.slowness() < n.second.slowness()) && cost(other)+sharedPenalty < cost(n.second)
-		if matters && !n.Follows(other.link) && other.wouldTake(now, n.id, Spare) && other.sound(now) && other.keepsUp(now, n.progress) &&
+		matters := n.second == nil || other.slowness() < n.second.slowness() && cost(other)+sharedPenalty < cost(n.second)
+		if matters && other.toll() == 0 && !n.Follows(other.link) && other.wouldTake(now, n.id, Spare) && other.sound(now) && other.keepsUp(now, n.progress) &&
 			other.independent(n.upstream, n.id) && other.crossing() < roomyWay && (best == nil || cost(other) < cost(best)) {
 			best = other
 		}
