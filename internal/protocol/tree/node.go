@@ -145,7 +145,7 @@ func (n *Node) Heard(now time.Duration, link Link, status Status) {
 		n.takePath()
 	}
 	if vacancy := status.Vacancy; vacancy.URL != "" {
-		n.tryVacancy(now, vacancy.URL, vacancy.Cost+from.remoteness+from.toll())
+		n.tryVacancy(now, from, vacancy)
 	}
 }
 

@@ -156,11 +156,17 @@ func (n *Node) explore(now time.Duration) {
 
 // tryVacancy dials a node that a neighbour has recommended, if it may be worth a move.
 // It leaves half of the allowance of dials, and of the places for neighbours, to repairs.
-func (n *Node) tryVacancy(now time.Duration, url string, cost time.Duration) {
-	if n.upstream == nil || !n.upstream.worthLeaving(cost) || n.dials.excess(now, freeDials*dialCost/2) > 0 || len(n.neighbours) >= maxNeighbours/2 {
+func (n *Node) tryVacancy(now time.Duration, from *neighbour, vacancy Vacancy) {
+	if n.upstream == nil || !n.upstream.worthLeaving(vacancy.Cost+from.remoteness+from.toll()) || len(n.neighbours) >= maxNeighbours/2 {
 		return
 	}
-	if c := n.book.learn(now, url); c != nil && n.book.free(now, c) && now-c.tried > tempos[content].patience {
+	patience := tempos[content].patience
+	if from.toll() < n.upstream.toll() { // To end a second stream into the region is a repair, and the last one may have used up the allowance.
+		patience = tempos[starved].patience
+	} else if n.dials.excess(now, freeDials*dialCost/2) > 0 {
+		return
+	}
+	if c := n.book.learn(now, vacancy.URL); c != nil && n.book.free(now, c) && now-c.tried > patience {
 		n.dial(now, c)
 	}
 }

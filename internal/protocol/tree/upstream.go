@@ -11,7 +11,7 @@ const SnapshotGain = 300
 
 const (
 	// lateAfter is how long another neighbour may be ahead, beyond what is usual, while the parents deliver nothing.
-	lateAfter = 10 * time.Millisecond
+	lateAfter = 20 * time.Millisecond
 	// When we are behind, the upstream must gain on the chain from one such period to the next.
 	gainPeriod   = 400 * time.Millisecond
 	loadingGrace = 2 * time.Second
