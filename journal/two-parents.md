@@ -42,6 +42,7 @@ With a far second, a region whose link shrank did worse. Ten validators carry 6,
 | 12.3 s | 16.1 | 12.1 | 11.5 | 12.1 |
 
 Single seeds range from 1 to 8 s in their worst second, so only the first difference is clear. The region was still slow after 6 s in 7 of the 16 seeds, against 4 with one parent and 8 with a far second. In the seed that was traced, the run with the extra stream had a slower failover from the region's proposer.
+Leaving the asking to a near second too, and not only to a near upstream, came last: the worst seconds of 8 seeds then averaged 3.2 s, against 3.4. It was found by tracing the seed of a test that failed.
 Dialling sparingly before a near read node was known made it worse: the region's two nodes never met, and both crossed the link.
 
 ## What else went wrong

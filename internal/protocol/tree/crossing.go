@@ -101,7 +101,11 @@ func (n *Node) sharesCrossing(now time.Duration) bool {
 	}
 	history := n.deficit() > catchingUp && n.upstream.fedFromAfar(now) && now-n.advanced <= crossingPatience // on any link, that should cross once
 	thin := n.thin.holds(now)
-	if n.upstream.nearReader() && !n.upstream.silent(now) && (thin || now < n.slow.until) {
+	asks := func(parent *neighbour) bool { // Two may be each other's second, so one of them must go first.
+		return parent != nil && parent.nearReader() && !parent.silent(now) &&
+			(parent == n.upstream || parent.fedFromAfar(now) || parent.status.Path[len(parent.status.Path)-1] < n.id)
+	}
+	if (asks(n.upstream) || asks(n.second)) && (thin || now < n.slow.until) {
 		thin, patience = true, crossingPatience // It is as late as we are, and asks afar for both.
 	}
 	if !history && (!thin || now-max(n.advanced, n.watch.since) >= patience) {
