@@ -159,7 +159,7 @@ func TestATillSendsARevokedTapAgain(t *testing.T) {
 		node.Finalize(funding.Purchase)
 		node.Intercept(func(p *chain.Payment, r reply) {
 			sent <- p.Purchase
-			c.Accept(p, r)
+			rpctest.Lose(p, r)
 		})
 		c.take(c.open(), c.sell(client.Sale{Amount: 10}))
 		base := node.Tip(chain.Final).Seq
@@ -225,6 +225,15 @@ func TestATillTakesNoTapThatItCouldNotGetPaid(t *testing.T) {
 		time.Sleep(35 * time.Second)
 		equal(c.t, errorOf(till.Take(c.ctx, c.card, c.sell(client.Sale{Amount: 1}))), client.ErrNoStamp)
 		equal(c.t, c.saved(), 0)
+	})
+}
+
+func TestNoCardIsReadBeforeVersion5(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := startIn(t, 4, 1)
+		f.Run()
+		_, err := f.ReadCard(f.ctx, cardFunc(func([]byte) ([]byte, error) { return nil, io.EOF }), f.sell(client.Sale{Amount: 1}))
+		equal(t, strings.Contains(err.Error(), "takes no cards"), true)
 	})
 }
 

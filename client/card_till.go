@@ -37,7 +37,7 @@ type CardTill struct {
 
 // OpenTill returns a till, which at once goes on with the taps that the store has.
 //
-// onEvent is called in order for each tap, and side by side for several. A tap is forgotten only once its last event has returned.
+// onEvent is called in order for each tap, and side by side for several. The tap waits for it, so do slow work elsewhere. A tap is forgotten only once its last event has returned.
 // So an event may come again after a restart or a second tap: hand over goods once for each id.
 func (c *Client) OpenTill(store TapStore, onEvent func(TapEvent)) (*CardTill, error) {
 	saved, err := store.Load()

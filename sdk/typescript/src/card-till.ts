@@ -49,7 +49,7 @@ export class CardTill {
   /**
    * Returns a till, which at once goes on with the taps that the store has.
    *
-   * `onEvent` is called in order for each tap, and awaited. A tap is forgotten only once its last event is done. So an event
+   * `onEvent` is called in order for each tap, and awaited, so do slow work elsewhere. A tap is forgotten only once its last event is done. So an event
    * may come again after a restart or a second tap: hand over goods once for each id. If it throws, the tap is paid all the same, and stays saved.
    */
   static async open(client: Calls, store: TapStore, onEvent: (event: TapEvent) => unknown): Promise<CardTill> {
