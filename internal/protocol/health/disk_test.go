@@ -29,3 +29,23 @@ func TestASlowSyncIsABacklogOnlyIfThePaymentsMakeItSlow(t *testing.T) {
 		}
 	}
 }
+
+func TestALaneOutlastsAnOldLockOnlyOnSlowDisksWithoutLoad(t *testing.T) {
+	const slow = 350 * time.Millisecond
+	for name, test := range map[string]struct {
+		change func(*Monitor)
+		want   time.Duration
+	}{
+		"every disk is slow":            {func(*Monitor) {}, time.Second},
+		"a queue makes others' seem so": {func(m *Monitor) { m.syncTime = 0 }, 0},
+		"lanes are short of room":       {func(m *Monitor) { m.load.OthersFull = true }, 0},
+		"there is a backlog":            {func(m *Monitor) { m.load.Backlog = slow }, 0},
+		"a queue lengthens round trips": {func(m *Monitor) { m.syncTime, m.majorityRoundTrip = 0, slow }, 0},
+	} {
+		m := calmMonitor(5)
+		m.syncTime, m.majoritySync = slow, slow
+		if test.change(m); m.LockSlack() != test.want {
+			t.Errorf("%s: the slack is %v", name, m.LockSlack())
+		}
+	}
+}

@@ -20,6 +20,8 @@ const (
 	leastBurst = 128
 	// standingQueue is well below the queue that live sub-blocks may cause, so that history gives way to them.
 	standingQueue = 15 * time.Millisecond
+	// mostLockSlack bounds LockSlack. It is also how long a failover may last that a longer route has set off.
+	mostLockSlack = time.Second
 	// idleDelay is the most backlog or lateness at which the chain has time to spare.
 	idleDelay = 50 * time.Millisecond
 )
@@ -29,6 +31,21 @@ func (m *Monitor) Congested() bool { return m.env.Now < m.congestedUntil }
 
 // LinksBusy reports whether the load is making sub-blocks late all over the network, which comes well before congestion.
 func (m *Monitor) LinksBusy() bool { return m.load.HasBusyLinks() }
+
+// LockSlack returns how much older than usual the last lock may be before our lane closes, because refusals would not make it younger.
+// A failover takes four syncs or round trips. Load makes those seem long too, and what a lane accepted then would be dropped.
+func (m *Monitor) LockSlack() (slack time.Duration) {
+	if m.load.Backlog > TargetDelay || m.load.Received.Lateness > BusyLink {
+		return 0
+	}
+	if !m.Limited() {
+		slack = min(m.DiskSlack(), 4*max(m.syncTime-quickSync, 0))
+	}
+	if m.reroutedUntil != 0 && m.env.Now < m.reroutedUntil+mostLockSlack {
+		slack += 4 * m.DistanceSlack()
+	}
+	return min(slack, mostLockSlack)
+}
 
 // Saturated reports whether many other lanes are short of room, for whatever reason.
 func (m *Monitor) Saturated() bool { return m.load.OthersFull }
