@@ -14,6 +14,9 @@ Those held up to 4,900 payments, and refused them all at 500 ms, just as the que
 A refused purchase now pauses for half the time that it has been failing, within a third of its remaining life. That costs the longest waiters about a second: their p99 rose from 6.7 to 6.9 s to 7.7 to 7.8, in three simulated seeds.
 Our first version did the same to a gateway's purchases, and broke the test that has them paid within 700 ms. They take turns as before, so a large gateway still returns at once.
 
+**That is not enough on real processes.** On a quiet machine, with `majority-returns.json` shortened to 15 and 17 s, 4,435, 8,042 and 7,934 sends were refused as `overloaded` before, and 16,009, 0 and 7,191 after.
+So two runs of three still fail `--strict`, and in those over 1% of the purchases were never paid. Other changes came between the two builds, and the later runs were not traced.
+
 At 100,000 a second the simulated bottleneck is the uplinks of the 21 validators, and the crowd needs most of its life to be served. The lanes took it for a rush's crowd, which yields to new purchases and is told to wait for seconds.
 Purchases that have waited out a halt now do neither. A model at a tenth of the scale has 20 validators on 50 Mbit/s, 10,000 a second, and an outage of 3 s:
 
@@ -24,6 +27,8 @@ Purchases that have waited out a halt now do neither. A model at a tenth of the 
 | and a pace for every crowd, as below | 124, 2,792, 6,420 |
 | and those from before the halt go first | 83, 885, 5, 39 |
 | **and no pace for 10 s after a halt** | 83, 4, 8, 4 |
+
+At full scale one seed left 83,926 purchases unpaid before, in 16 s of load, and 1,038 after, in 13 s. Neither had a drop without an excuse.
 
 ## After a rush
 
@@ -43,6 +48,15 @@ Ten simulated validators carry 5,000 a second, and get twice or four times that 
 | **both, towards 25 ms, on a later build** | 343, 276; 282, 290 | 40; 159 |
 
 **The price is purchases:** 6,000 to 10,000 more of the refused ones expire, and 13% more in `flood-uneven`. An earlier pace was removed for that. It is back because a shopper who has been refused for seconds has probably left, and the next one has not.
+
+**Real processes miss the 3 s.** Three validators with one core each, on a quiet machine, carry about 20,000 a second. They got a rush of 10 s, and 5,000 a second afterwards. Other changes came between the builds.
+
+| the rush | worst p99 from 3 s after it, ms: before | after | dropped: before | after |
+|---|---|---|---|---|
+| 48,000 | 633, 490, 4,984 | 433, 416, 1,081 | 0 | 0 |
+| 96,000 | 8,726, 7,616, 6,490 | 7,030, 1,713, 494 | 0 | **20, 19,569,** 0 |
+
+Those drops were not traced. The likely cause is the lanes' longer opening, below, which then applied under load too. That run has not been repeated since.
 
 One wrong guess: the pace first grew by an even share of the chain's throughput. At 100,000 a second, with the crowd at a few lanes, it then refused 50,000 sends a second on an idle chain. It now grows with its own lane's rate too.
 We did not limit the wallets' repeats. A pause of up to 6.75 s puts even a single repeat beyond the 3 s.
@@ -70,6 +84,7 @@ Meanwhile every validator blamed its own link and closed its lane, because the o
 
 The disk's meter learned its overhead only from empty syncs, which a slow disk never has. So it took 350 ms for the time of 100 payments. It now also compares syncs of different sizes, and a slow one with quick ones of its size.
 That only renamed the refusals. Locks are up to 800 ms old on such disks, so one handover, or one write that needs three syncs, closed every lane.
+At first the lanes stayed open whenever syncs or round trips seemed long. Queues make them seem so, and seed 8 of `shrink` dropped a sub-block for that. Now nothing must show load.
 **Those payments now get in, and their verdicts are late,** by up to 400 ms. In `hot-lane-disks` the slowest verdict rose from 984 to 1,074 ms.
 
 ## Links that lose large packets
