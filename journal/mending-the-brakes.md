@@ -85,6 +85,7 @@ Meanwhile every validator blamed its own link and closed its lane, because the o
 The disk's meter learned its overhead only from empty syncs, which a slow disk never has. So it took 350 ms for the time of 100 payments. It now also compares syncs of different sizes, and a slow one with quick ones of its size.
 That only renamed the refusals. Locks are up to 800 ms old on such disks, so one handover, or one write that needs three syncs, closed every lane.
 At first the lanes stayed open whenever syncs or round trips seemed long. Queues make them seem so, and seed 8 of `shrink` dropped a sub-block for that. Now nothing must show load.
+With that guard, one run each on an overloaded machine had 953 refusals with slow syncs, and 559 with longer routes. So the tables' last rows may no longer hold.
 **Those payments now get in, and their verdicts are late,** by up to 400 ms. In `hot-lane-disks` the slowest verdict rose from 984 to 1,074 ms.
 
 ## Links that lose large packets
@@ -113,5 +114,6 @@ The look-up is now paid for as a question, and skipped if that half of the rate 
 
 ## Not mended
 
+- **Two simulated kinds at full load may be worse,** on two seeds each, before that guard. `regions-squeezed` carried 28% of its capacity against 52%, and one seed had 1,756 late verdicts. The p99 of `region-thin` was 3.0 and 6.3 s, against 1.3 and 2.2.
 - **The first refusals still take 500 ms.** At 300 ms an overload looks like the crowd after a halt, and like a longer route, and both need the full hold.
 - **Uplinks of 0.4 Mbit/s** still make verdicts late, and so does a validator that rejoins on slow disks. Neither was traced.
