@@ -214,5 +214,3 @@ func FuzzAssertion(f *testing.F) {
 		}
 	})
 }
-
-// BenchmarkSchemes times reading and checking one payment, in batches of 512.

@@ -1,6 +1,7 @@
 package validator
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -108,6 +109,45 @@ func TestAValidatorWhoseLoopIsStuckRefusesEverySend(t *testing.T) {
 			if refusal := <-refusals; refusal == nil || refusal.Code != api.CodeCutOff {
 				t.Errorf("an answer is %v", refusal)
 			}
+		}
+	})
+}
+
+// Without its hint a card costs every other validator three times as much to check, and no verdict would show that.
+func TestTheHintThatTheDoorFindsReachesThePeers(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		latest := chaintest.NewNetworkIn(chain.LatestProtocol, 3, 2, 0)
+		others := newNetworkIn(t, t.TempDir(), 3, func(_ int, config *Config) { config.Genesis = latest.Genesis })
+		others.Network = latest
+		others.stop(0)
+		peer := others.open(0)
+		ctx, stop := context.WithCancel(t.Context())
+		ended, watching, arrivals := make(chan error, 1), make(chan struct{}), make(chan body, 1)
+		go func() { ended <- errors.Join(peer.serve(ctx), peer.daemon.Close()) }()
+		defer func() { stop(); must(0, <-ended) }()
+		others.pay(1, 0)
+		peer.events <- func() {
+			peer.bodies.check = func(batch *chain.Batch, arrived []body) {
+				select {
+				case arrivals <- arrived[0]:
+				default:
+				}
+				peer.bodies.verify(batch, arrived)
+			}
+			close(watching)
+		}
+		<-watching
+
+		secret, card := chaintest.Card()
+		purchase := others.purchase()
+		purchase.Payer = card.Address()
+		payments := []*chain.Payment{new(purchase.Unsigned(others.Genesis.Network.ID, 1, 1))}
+		chaintest.Endorse(payments[0], secret, others.AccountKeys[0])
+		others.eventually(func() error { _, err := others.send(1, payments[0]); return err })
+		new(chain.Batch).VerifyPayments(payments)
+		want := (&chain.SubBlock{Payments: []chain.Payment{*payments[0]}}).AppendHints(nil) // none without vector units
+		if got := (<-arrivals).AppendHints(nil); !bytes.Equal(got, want) {
+			t.Errorf("the peer got the hints %x, not %x", got, want)
 		}
 	})
 }
