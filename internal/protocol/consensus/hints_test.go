@@ -26,10 +26,7 @@ func (c *cluster) cardPayment(owner chain.Validator) *chain.Payment {
 func TestHintsReachThePeersOnceAllCanReadThem(t *testing.T) {
 	t.Parallel()
 	for protocol, hinted := range map[chain.Protocol]bool{4: false, chain.LatestProtocol: true} {
-		c := unstartedCluster(t, 3)
-		c.Network = chaintest.NewNetworkIn(protocol, 3, 8, firstSlot)
-		c.begin()
-		c.expectProgress()
+		c := newClusterIn(t, protocol, 3)
 		owner, copies := c.nodes[0], 0
 		payment := c.cardPayment(owner.Self)
 		want := (&chain.SubBlock{Payments: []chain.Payment{*payment}}).AppendHints(nil) // none without vector units

@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -224,18 +226,23 @@ func (l *liar) misreport(edit func([]chain.Receipt) []chain.Receipt) *chain.Whol
 
 func TestAFalsePartialBlockIsNeverShown(t *testing.T) {
 	t.Parallel()
-	for name, forge := range falsePartials {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			c := newCluster(t, 4)
-			c.pay(c.others(c.proposerAfter(2))[2])
-			l := c.corruptProposer(3)
-			whole, seq := forge(l), l.head().Seq
-			l.stream(l.honest, whole)
-			c.expectProgress(l.honest...)
-			c.expect(!c.held[whole.Hash], "a validator took it")
-			c.expect(c.header(l.honest[0], seq+1).Hash != whole.Hash, "it is in the chain")
-		})
+	const control = "no lie" // If this were refused too, the lies could all be refused for another reason.
+	lies := maps.Clone(falsePartials)
+	lies[control] = func(l *liar) *chain.Whole { return l.draft(l.subBlock(nil)) }
+	for _, version := range []chain.Protocol{chain.FirstProtocol, chain.LatestProtocol} {
+		for name, forge := range lies {
+			t.Run(fmt.Sprint(name, " in version ", version), func(t *testing.T) {
+				t.Parallel()
+				c := newClusterIn(t, version, 4)
+				c.pay(c.others(c.proposerAfter(2))[2])
+				l := c.corruptProposer(3)
+				whole, seq := forge(l), l.head().Seq
+				l.stream(l.honest, whole)
+				c.expectProgress(l.honest...)
+				c.expect(c.held[whole.Hash] == (name == control), "whether a validator took it is %v", c.held[whole.Hash])
+				c.expect(name == control || c.header(l.honest[0], seq+1).Hash != whole.Hash, "it is in the chain")
+			})
+		}
 	}
 }
 
