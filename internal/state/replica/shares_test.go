@@ -18,7 +18,11 @@ import (
 
 // crowdedNetwork has so many accounts without keys. One in 25 can afford nothing.
 func crowdedNetwork(t testing.TB, count int) *chaintest.Network {
-	network, accounts := chaintest.NewNetworkIn(chain.LatestProtocol, 1, 0, firstSlot), make([]chain.Account, count)
+	return crowdedNetworkIn(t, chain.LatestProtocol, count)
+}
+
+func crowdedNetworkIn(t testing.TB, version chain.Protocol, count int) *chaintest.Network {
+	network, accounts := chaintest.NewNetworkIn(version, 1, 0, firstSlot), make([]chain.Account, count)
 	for i := range accounts {
 		accounts[i] = chain.Account{Address: laterAddress(i), Balance: 1 + chain.Amount(i%25)*chain.Unit}
 	}
@@ -64,9 +68,18 @@ func executeAndAdopt(node *chaintest.Node, slot chain.Slot, subs []*chain.SubBlo
 	return executed
 }
 
-func TestSharesGiveWhatOnePassWould(t *testing.T) {
+// inOldAndNewVersions is for the ways to execute, which must agree on a chain that has yet to switch, too.
+func inOldAndNewVersions(t *testing.T, test func(*testing.T, chain.Protocol)) {
+	for _, version := range []chain.Protocol{chain.FirstProtocol, 4, chain.LatestProtocol} {
+		t.Run(fmt.Sprint("version ", version), func(t *testing.T) { test(t, version) })
+	}
+}
+
+func TestSharesGiveWhatOnePassWould(t *testing.T) { inOldAndNewVersions(t, testShares) }
+
+func testShares(t *testing.T, version chain.Protocol) {
 	const accounts = 10_000
-	network, random := crowdedNetwork(t, accounts), rand.New(rand.NewPCG(1, 2))
+	network, random := crowdedNetworkIn(t, version, accounts), rand.New(rand.NewPCG(1, 2))
 	node := network.NewNode(replica.Options{SideBySide: parallel.For})
 	for _, count := range []int{0, 512, 513, 1536, 2900} {
 		subs := randomSubBlocks(network, random, accounts, count)

@@ -17,9 +17,11 @@ func unprepared(subs []*chain.SubBlock) []replica.Prepared {
 }
 
 // Steps race with the Writer, which meanwhile executes, revokes, merges and forgets.
-func TestWhateverIsExpectedTheChainIsTheSame(t *testing.T) {
+func TestWhateverIsExpectedTheChainIsTheSame(t *testing.T) { inOldAndNewVersions(t, testExpecting) }
+
+func testExpecting(t *testing.T, version chain.Protocol) {
 	const accounts = 3000
-	network, random := crowdedNetwork(t, accounts), rand.New(rand.NewPCG(3, 4))
+	network, random := crowdedNetworkIn(t, version, accounts), rand.New(rand.NewPCG(3, 4))
 	node, plain := network.NewNode(replica.Options{SideBySide: parallel.For}), network.NewNode(replica.Options{})
 	var steps sync.WaitGroup
 	defer steps.Wait()
