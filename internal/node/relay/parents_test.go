@@ -135,15 +135,17 @@ func TestOnlyFollowersThatKnowThemGetTheNewBitsOfAStatus(t *testing.T) {
 				t.Fatal(err)
 			}
 			opened, _ := open(socket, r.net, "", followerLimits)
+			var got *tree.Status
 			_ = opened.Run(t.Context(), func(data []byte) error {
 				if data[0] != kindStatus {
 					return nil
 				}
-				if got := readStatus(chain.NewDecoder(data[1:])); got.Slow != (version == bitsSince) || got.Spare != got.Slow || got.Room != tree.Open {
-					t.Errorf("a follower of version %d was told %+v", version, got.Status)
-				}
+				got = new(readStatus(chain.NewDecoder(data[1:])).Status)
 				return io.EOF
 			})
+			if got == nil || got.Slow != (version == bitsSince) || got.Spare != got.Slow || got.Room != tree.Open {
+				t.Errorf("a follower of version %d was told %+v", version, got)
+			}
 		})
 	}
 }
