@@ -101,6 +101,7 @@ func TestEveryFaultOfAScenarioTakesEffect(t *testing.T) {
 	}
 	failsOver := func(r Report) bool { return r.Figures[Failovers] > 0 }
 	forgets := func(r Report) bool { return r.Reached[Amnesia] == 1 && r.Reached[CatchUp] > 0 }
+	calm := runSafely(t, lightScenario(t, `"faults": []`))
 	for fault, shows := range map[string]func(Report) bool{
 		`"kill", "target": "proposer"`:       func(r Report) bool { return r.Reached[ProvenDisk] == 1 },
 		`"reboot", "target": "proposer"`:     func(r Report) bool { return r.Reached[Boot] == 11 && r.Reached[ProvenDisk] == 0 },
@@ -129,9 +130,11 @@ func TestEveryFaultOfAScenarioTakesEffect(t *testing.T) {
 			if !shows(r) || r.Figures[NeverPaid] != 0 {
 				t.Errorf("got %+v", r)
 			}
+			if shows(calm) {
+				t.Error("a run without the fault has its mark too")
+			}
 		})
 	}
-	calm := runSafely(t, lightScenario(t, `"faults": []`))
 	if f := calm.Figures; calm.Violation != nil || failsOver(calm) || f[WorstSecond] > 250 || f[SentTwice]+f[CutOff]+f[Overloaded] > 0 || calm.Reached[Retransmission]+calm.Reached[RandomLoss]+calm.Reached[FullQueue] > 0 {
 		t.Errorf("without a fault, got %+v", calm)
 	}

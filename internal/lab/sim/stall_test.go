@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 
 	"kestrel/internal/lab/knownissue"
@@ -23,6 +24,30 @@ func TestValidatorsThatStallRefuseNothingAndDeposeNobody(t *testing.T) {
 			}
 			t.Log(r.Figures)
 		})
+	}
+}
+
+// Its shops leave it, so their waits do not show the fault.
+func TestAReadNodeThatStallsIsTheOnlyOneToSaySlow(t *testing.T) {
+	if testing.Short() || raceDetector {
+		t.Skip("it simulates a busy network")
+	}
+	t.Parallel()
+	r, schedule, err := lightScenario(t, `"duration": "6s", "faults": [{"at": "1s", "do": "stall", "percent": 90, "target": "readers:2"}]`).prepare(1, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var slow []int
+	r.w.after(r.end, func() {
+		for i, s := range r.servers[r.w.size:] {
+			if s.slow() {
+				slow = append(slow, i)
+			}
+		}
+	})
+	result := r.w.play(1, func() { r.play(schedule); r.report() })
+	if !slices.Equal(slow, []int{2}) || result.Misses[Safety] > 0 || result.Figures[NeverPaid] != 0 {
+		t.Errorf("the read nodes %v said so, with %v and %v", slow, result.Violation, result.Figures)
 	}
 }
 
