@@ -1,6 +1,6 @@
 # Lanes refuse with room to spare when all delays grow by 100 ms
 
-**Found by** an independent check of clients' records: `history/known-longer-route-refuses`. It is still open.
+**Found by** an independent check of clients' records: `history/known-longer-route-refuses`. It was [cured later](../mending-the-brakes.md).
 
 **How it showed.** 320 of 1,950 sends were refused as `overloaded`.
 
@@ -17,4 +17,4 @@
 The first would also take a standing queue for distance. The second cut the refusals of real processes to 67, but lanes then accepted payments whose verdicts were late.
 [A refusal is the lesser harm](full-link-taken-for-longer-route.md), so neither was kept. The first has not had a full scorecard.
 
-**Test.** `TestKnownIssueALongerRouteIsTakenForAQueue` in internal/lab/sim is expected to fail.
+**Test.** `TestWhatBrakingCannotHelpGetsHardlyAPaymentRefused` in internal/lab/sim allows one refusal in twenty purchases.
