@@ -35,8 +35,8 @@ A flag in the status would have been free, but where the median host loses 13% n
 
 No send was refused in any of these. The first row is from before this release's other work on wallets and read nodes, so it also shows that. Passing over alone, while wallets stayed, took seed 1 of the second column from 349 to 277, and left a run without stalls at 231.
 
-The third row was a wrong guess. One healthy validator's sub-blocks were 130 ms late, and I blamed the judges who limped. But six of the ten at its site limped, so it took their turns as a relay, and its own link filled.
-Now those that limp get a copy of their own once they are over a third of a group. That costs an owner one more copy for each such group. I did not run that change without the one before it.
+The third row was a wrong guess. One healthy validator's sub-blocks were 130 ms late, and we blamed the judges who limped. But six of the ten at its site limped, so it took their turns as a relay, and its own link filled.
+Now those that limp get a copy of their own once they are over a third of a group. That costs an owner one more copy for each such group. We did not run that change without the one before it.
 
 With all ten of ten validators stalling by half, at 3,000 a second in bursts of 2,500, seeds 1 to 6:
 
@@ -46,7 +46,7 @@ With all ten of ten validators stalling by half, at 3,000 a second in bursts of 
 | own stalls are no queue, also in probes | 836, 542, 552, 471, 798, 606 | 2 | 1 |
 | **nor do they make an acknowledgement overdue** | 438, 324, 398, 582, 438, 378 | 0 | 1 |
 
-That takeover came 0.6 s after the stalls began. I did not trace it.
+That takeover came 0.6 s after the stalls began. We did not trace it.
 
 **Real processes.** Ten validators and five read nodes ran on 32 cores with `--regions --rate 25000 --mix retail --bursts 2500/970ms@6 --busy-shop 0.3 --clients shipped --strict`. Validators 6, 8 and 9 were stopped for 55, 35 and 15% of their time.
 The commits were be7025e4 and 1961541a, which lacks the last two rows of the first table, and a read node's second parent. The machine was itself disturbed, so each p99 has the stolen share beside it.
@@ -57,7 +57,7 @@ The commits were be7025e4 and 1961541a, which lacks the last two rows of the fir
 | sends refused | 1,403, 0, 0 | 0, 0, **70,297** |
 | without | 467 (15%), 1,043 (14%), 2,118 (16%) | 234, 238, 238 (0%) |
 
-These do not show a gain, and the last row shows only the steal. I did not trace the run in bold. On four busy cores, with one of five validators stopped for 88% of its time, one run of the old code refused 1,036 sends as `cut_off` and 988 as `overloaded`, and one of the new code none.
+These do not show a gain, and the last row shows only the steal. We did not trace the run in bold. On four busy cores, with one of five validators stopped for 88% of its time, one run of the old code refused 1,036 sends as `cut_off` and 988 as `overloaded`, and one of the new code none.
 
 **Not built: handing on a turn in mid-block.** A proposer names its successor afresh in each partial block, so one that begins to limp is dropped up to the last moment. Noticing takes at least 130 ms of lost time, and a turn lasts 500.
 So an early handover could save at most three partial blocks, once, for the price of an election within one beat.
