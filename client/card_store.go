@@ -13,7 +13,7 @@ import (
 
 // A TapStore keeps a till's taps until they are settled. It must be safe for concurrent use.
 type TapStore interface {
-	// Save returns once the tap would survive a loss of power. If the id is there already, either tap will do.
+	// Save returns once the tap would survive a loss of power. It replaces any tap with that id.
 	Save(id chain.ID, tap []byte) error
 	Delete(id chain.ID) error
 	Load() (map[chain.ID][]byte, error)
@@ -27,12 +27,7 @@ const tapSuffix = ".tap"
 func (f TapFolder) path(id chain.ID) string { return filepath.Join(string(f), id.String()+tapSuffix) }
 
 // Save implements [TapStore].
-func (f TapFolder) Save(id chain.ID, tap []byte) error {
-	if err := fsync.Create(f.path(id), tap); !errors.Is(err, fs.ErrExist) {
-		return err
-	}
-	return nil
-}
+func (f TapFolder) Save(id chain.ID, tap []byte) error { return fsync.Replace(f.path(id), tap) }
 
 // Delete implements [TapStore].
 func (f TapFolder) Delete(id chain.ID) error { return os.Remove(f.path(id)) }

@@ -12,6 +12,8 @@ import (
 type CardTap struct {
 	Purchase Purchase
 	Card     chain.P256Key
+	// Denied says that a [CardTill] has reported a denial, and so sends the tap no more.
+	Denied bool
 
 	stamp     chain.Stamp
 	signature chain.P256Signature
@@ -44,6 +46,7 @@ type savedTap struct {
 	Stamp     chain.Stamp     `json:"stamp"`
 	Signature chain.Signature `json:"signature"`
 	SendSeed  chain.Hash      `json:"send_seed"`
+	Denied    bool            `json:"denied,omitzero"`
 }
 
 // MarshalJSON implements json.Marshaler.
@@ -52,7 +55,7 @@ func (t CardTap) MarshalJSON() ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return json.Marshal(savedTap{purchase, t.Card, t.stamp, chain.Signature(t.signature), t.sendKey.Seed()})
+	return json.Marshal(savedTap{purchase, t.Card, t.stamp, chain.Signature(t.signature), t.sendKey.Seed(), t.Denied})
 }
 
 // UnmarshalJSON implements json.Unmarshaler. It fails with [ErrAltered] unless the card has signed just this.
@@ -61,7 +64,7 @@ func (t *CardTap) UnmarshalJSON(text []byte) error {
 	if err := json.Unmarshal(text, &saved); err != nil {
 		return err
 	}
-	read := CardTap{Card: saved.Card, stamp: saved.Stamp, signature: chain.P256Signature(saved.Signature), sendKey: chain.NewKey(saved.SendSeed)}
+	read := CardTap{Card: saved.Card, Denied: saved.Denied, stamp: saved.Stamp, signature: chain.P256Signature(saved.Signature), sendKey: chain.NewKey(saved.SendSeed)}
 	if err := json.Unmarshal(saved.Purchase, &read.Purchase); err != nil {
 		return err
 	}

@@ -195,6 +195,51 @@ func TestADeclinedOrDeniedTapEndsWithAProof(t *testing.T) {
 	})
 }
 
+func TestADeniedTapIsNeverSentAgainAndAnotherCardReplacesIt(t *testing.T) {
+	atCounter(t, 1, func(c *counter) {
+		c.runAndFund()
+		own := c.card
+		c.ctx = c.t.Context()
+		secret, _ := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+		stranger, _ := simcard.New(secret, c.key.Address())
+		for _, replaced := range []bool{false, true} {
+			till, request := c.open(), c.sell(client.Sale{Amount: 1})
+			c.card = stranger
+			c.take(till, request)
+			equal(c.t, errors.Is((<-c.events).Err, chain.KeyUnknown), true)
+			if replaced {
+				c.card = own
+				c.Nodes[0].Intercept(rpctest.Lose)
+				c.take(till, request)
+			}
+			till.Close()
+			c.Nodes[0].Intercept(c.Accept)
+			till = c.open()
+			event := <-c.events
+			equal(c.t, errors.Is(event.Err, client.ErrExpired), !replaced)
+			if replaced && !event.Settled {
+				must(c.t, c.settled().Err)
+			}
+			till.Close()
+		}
+		equal(c.t, c.has(cafe), 1)
+	})
+}
+
+func TestATapThatIsSavedUnderAnotherIDIsNotFinished(t *testing.T) {
+	atCounter(t, 1, func(c *counter) {
+		c.runAndFund()
+		tap, err := c.ReadCard(c.ctx, c.card, c.sell(client.Sale{Amount: 1}))
+		must(c.t, err)
+		text, err := json.Marshal(tap)
+		must(c.t, err)
+		equal(c.t, c.saved(), 0)
+		must(c.t, c.folder.Save(chain.ID{1}, text))
+		c.open()
+		equal(c.t, errors.Is((<-c.events).Err, client.ErrAltered), true)
+	})
+}
+
 func TestATillTakesNoTapThatItCouldNotGetPaid(t *testing.T) {
 	atCounter(t, 1, func(c *counter) {
 		c.runAndFund()

@@ -1,9 +1,9 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"sync"
 
@@ -15,8 +15,8 @@ type TapEvent struct {
 	// Tap is zero if Err is about a saved one that cannot be read.
 	Tap CardTap
 	Progress
-	// Err is one of [Client.Pay]'s. Unless the event is Settled, the tap stays saved. After a *[DeniedError] the till waits for the expiry,
-	// and after any other it tries again when it is next opened.
+	// Err is one of [Client.Pay]'s. Unless the event is Settled, the tap stays saved. After a *[DeniedError] the till never sends it again,
+	// and only waits for the expiry. After any other it tries again when it is next opened.
 	Err error
 	// Settled says that this is the tap's last event: a final receipt, a decline or an expiry.
 	Settled bool
@@ -49,8 +49,8 @@ func (c *Client) OpenTill(store TapStore, onEvent func(TapEvent)) (*CardTill, er
 	for id, text := range saved {
 		t.finishes.Go(func() {
 			var tap CardTap
-			if err := json.Unmarshal(text, &tap); err != nil {
-				onEvent(TapEvent{Err: &UndecidedError{ID: id, Cause: err}})
+			if err := json.Unmarshal(text, &tap); err != nil || tap.Purchase.ID() != id {
+				onEvent(TapEvent{Err: &UndecidedError{ID: id, Cause: cmp.Or(err, ErrAltered)}})
 			} else {
 				t.finish(tap)
 			}
@@ -69,11 +69,7 @@ func (t *CardTill) Take(ctx context.Context, card Card, request chain.Request) (
 	if err != nil {
 		return CardTap{}, err
 	}
-	text, err := json.Marshal(tap)
-	if err == nil {
-		err = t.store.Save(tap.Purchase.ID(), text)
-	}
-	if err != nil {
+	if err := t.save(tap); err != nil {
 		return CardTap{}, fmt.Errorf("saving the tap: %w", err)
 	}
 	t.mu.Lock()
@@ -92,13 +88,26 @@ func (t *CardTill) Close() {
 	t.finishes.Wait()
 }
 
+func (t *CardTill) save(tap CardTap) error {
+	text, err := json.Marshal(tap)
+	if err != nil {
+		return err
+	}
+	return t.store.Save(tap.Purchase.ID(), text)
+}
+
 func (t *CardTill) finish(tap CardTap) {
-	for step, err := range t.client.Track(t.open, tap, tap.Purchase) {
-		t.report(tap, step, err)
-		if _, denied := errors.AsType[*DeniedError](err); denied { // A denial has no proof, and the expiry will.
-			receipt, err := t.client.Await(t.open, tap.Purchase.ID(), chain.Final)
-			t.report(tap, Progress{Receipt: receipt}, err)
+	if !tap.Denied {
+		for step, err := range t.client.Track(t.open, tap, tap.Purchase) {
+			// A shop that hears of a denial takes another payment. So it hears only once no restart can send this one.
+			if tap.Denied = isDenied(err); !tap.Denied || t.save(tap) == nil {
+				t.report(tap, step, err)
+			}
 		}
+	}
+	if tap.Denied { // A denial has no proof, and the expiry will.
+		receipt, err := t.client.Await(t.open, tap.Purchase.ID(), chain.Final)
+		t.report(tap, Progress{Receipt: receipt}, err)
 	}
 }
 

@@ -75,36 +75,77 @@ func (t *tapCommand) Run(ctx context.Context, out io.Writer) error {
 	}
 	defer till.Close()
 	defer cancel()
-	var tapped chain.ID
+	sale := &cardSale{client: c, till: till, screen: screen}
 	if t.Card != "" {
-		if tapped, err = t.take(ctx, c, till, screen); err != nil {
+		if err := t.begin(ctx, sale); err != nil {
 			return err
 		}
 	} else if len(screen.open) == 0 {
 		_, _ = fmt.Fprintf(screen.progress, "%s has no tap to finish\n", t.Taps)
 	}
-	return t.suggestFrom(screen.follow(ctx, events, tapped))
+	return t.suggestFrom(screen.follow(ctx, events, sale))
 }
 
-func (t *tapCommand) take(ctx context.Context, c *client.Client, till *client.CardTill, screen *tillScreen) (chain.ID, error) {
+func (t *tapCommand) begin(ctx context.Context, sale *cardSale) error {
 	key, err := keyfile.LoadP256(t.Card)
 	if err != nil {
-		return chain.ID{}, fmt.Errorf("a card needs a key from 'kestrel key new --p256': %w", err)
+		return fmt.Errorf("a card needs a key from 'kestrel key new --p256': %w", err)
 	}
-	card, err := simcard.New(key, chain.Address(*cmp.Or(t.From, new(account))))
-	if err != nil {
-		return chain.ID{}, err
+	if sale.card, err = simcard.New(key, chain.Address(*cmp.Or(t.From, new(account)))); err != nil {
+		return err
 	}
-	card.Approve = func(terms chain.CardTerms) bool {
-		_, _ = fmt.Fprintf(screen.progress, "  the card reads: %s", describePurchase(&terms.Purchase, screen.currency))
+	sale.card.Approve = func(terms chain.CardTerms) bool {
+		_, _ = fmt.Fprintf(sale.screen.progress, "  the card reads: %s", describePurchase(&terms.Purchase, sale.screen.currency))
 		return true
 	}
-	request := t.Request.Request
-	if !t.Request.given {
-		if request, err = c.NewRequest(ctx, client.Sale{Payee: chain.Address(*t.To), Amount: chain.Amount(*t.Amount), Reference: t.Reference}); err != nil {
-			return chain.ID{}, err
+	if sale.request = t.Request.Request; !t.Request.given {
+		if sale.request, err = sale.client.NewRequest(ctx, client.Sale{Payee: chain.Address(*t.To), Amount: chain.Amount(*t.Amount), Reference: t.Reference}); err != nil {
+			return err
 		}
 	}
-	tap, err := till.Take(ctx, shownCard{card, screen.progress}, request)
-	return tap.Purchase.ID(), err
+	return sale.tap(ctx)
+}
+
+// A cardSale is the request that a run takes a card for. An earlier run may have done so too.
+type cardSale struct {
+	client  *client.Client
+	till    *client.CardTill
+	screen  *tillScreen
+	card    *simcard.Card
+	request chain.Request
+	// tapped is the latest tap, which began in this slot.
+	tapped chain.ID
+	began  chain.Slot
+}
+
+func (s *cardSale) tap(ctx context.Context) error {
+	now, err := s.client.Time(ctx)
+	if err != nil {
+		return err
+	}
+	defer s.card.Leave()
+	tap, err := s.till.Take(ctx, shownCard{s.card, s.screen.progress}, s.request)
+	if err == nil {
+		s.tapped, s.began = tap.Purchase.ID(), chain.SlotAt(now)
+		s.screen.begin(s.tapped, "The card has left.")
+	}
+	return err
+}
+
+// review makes a decline of the latest tap speak for the request, as 'kestrel pay' does.
+func (s *cardSale) review(ctx context.Context, event client.TapEvent) client.TapEvent {
+	decline, declined := errors.AsType[*client.DeclinedError](event.Err)
+	if !declined || decline.Receipt.ID != s.tapped {
+		return event
+	}
+	if decline.Receipt.Reason == chain.AlreadyPaid {
+		if receipt, err := s.client.AwaitRequest(ctx, s.request, chain.Final); err != nil {
+			event.Err = &client.UndecidedError{ID: s.tapped, Cause: fmt.Errorf("an earlier tap may have paid the request: %w", err)}
+		} else if receipt.Payer == event.Tap.Account() {
+			event.Receipt, event.Err = receipt, nil
+		}
+	} else if decline.Receipt.Proof.Headers[0].Slot < s.began-1 && s.tap(ctx) == nil {
+		delete(s.screen.open, decline.Receipt.ID) // It was an earlier run's, whose cause may have gone.
+	}
+	return event
 }

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -33,15 +34,15 @@ type screenedStore struct {
 
 func (s screenedStore) Load() (map[chain.ID][]byte, error) {
 	taps, err := s.TapFolder.Load()
-	for id := range taps {
-		s.screen.begin(id, "Finishing a saved tap.")
+	for id, text := range taps {
+		// Only its expiry can settle a denied tap, so a later run does that.
+		if tap := (client.CardTap{}); json.Unmarshal(text, &tap) != nil || !tap.Denied || time.Now().After(id.Expiry().Time()) {
+			s.screen.begin(id, "Finishing a saved tap.")
+		} else {
+			delete(taps, id)
+		}
 	}
 	return taps, err
-}
-
-func (s screenedStore) Save(id chain.ID, tap []byte) error {
-	s.screen.begin(id, "The card has left.")
-	return s.TapFolder.Save(id, tap)
 }
 
 // A tillScreen shows each tap as 'kestrel pay' shows a payment.
@@ -60,18 +61,18 @@ func (s *tillScreen) begin(id chain.ID, news string) {
 }
 
 // follow returns once every tap has ended, with the end of the one that was just tapped if there is one.
-func (s *tillScreen) follow(ctx context.Context, events <-chan client.TapEvent, tapped chain.ID) error {
+func (s *tillScreen) follow(ctx context.Context, events <-chan client.TapEvent, sale *cardSale) error {
 	for len(s.open) > 0 {
 		select {
 		case event := <-events:
-			s.show(event)
+			s.show(sale.review(ctx, event))
 		case <-ctx.Done():
 			for id := range s.open {
 				s.end(id, &client.UndecidedError{ID: id, Cause: ctx.Err()})
 			}
 		}
 	}
-	if end, known := s.ends[tapped]; known {
+	if end, known := s.ends[sale.tapped]; known {
 		return end
 	}
 	return s.firstFailure
@@ -90,7 +91,7 @@ func (s *tillScreen) show(event client.TapEvent) {
 		view.step(event.Progress)
 	}
 	if event.Level >= chain.Final {
-		view.report.Receipt = &event.Receipt
+		view.report.ID, view.report.Receipt = event.ID, &event.Receipt
 	}
 	if event.Settled || event.Err != nil {
 		s.end(id, event.Err)
@@ -101,6 +102,6 @@ func (s *tillScreen) end(id chain.ID, err error) {
 	report := &s.open[id].report
 	s.ends[id] = report.conclude(err)
 	s.firstFailure = cmp.Or(s.firstFailure, s.ends[id])
-	_ = show(s.out, s.json, report, fmt.Sprintf("Purchase %v is %s\n", id, report.Outcome))
+	_ = show(s.out, s.json, report, fmt.Sprintf("Purchase %v is %s\n", report.ID, report.Outcome))
 	delete(s.open, id)
 }

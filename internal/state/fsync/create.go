@@ -29,6 +29,19 @@ func Create(path string, contents []byte) error {
 	return errors.Join(err, os.Remove(draft), Folder(dir))
 }
 
+// Replace is like Create, but takes the place of any file that is there. After a crash the path has one of the two, whole.
+func Replace(path string, contents []byte) error {
+	dir := filepath.Dir(path)
+	draft := filepath.Join(dir, ".draft-"+rand.Text())
+	if err := write(draft, contents); err != nil {
+		return err
+	}
+	if err := os.Rename(draft, path); err != nil {
+		return errors.Join(err, os.Remove(draft))
+	}
+	return Folder(dir)
+}
+
 // write leaves no file behind if it fails.
 func write(path string, contents []byte) error {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)

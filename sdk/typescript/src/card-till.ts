@@ -3,7 +3,7 @@
 import type { Hex, PaymentRequest, Progress } from "./api.js";
 import { type Card, type CardTap, tapSigner } from "./card.js";
 import type { Client } from "./client.js";
-import { ClosedError, DeniedError, UndecidedError } from "./errors.js";
+import { AlteredError, ClosedError, DeniedError, UndecidedError } from "./errors.js";
 import type { Options } from "./options.js";
 import { purchaseId } from "./purchase.js";
 import type { Signer } from "./signer.js";
@@ -11,7 +11,7 @@ import { safeToPayAfresh } from "./verdict.js";
 
 /** Keeps a till's taps until they are settled. It has a `Map`'s methods, which may also return promises. */
 export interface TapStore {
-  /** Is done once the tap would survive a loss of power. */
+  /** Is done once the tap would survive a loss of power. It replaces any tap with that id. */
   set(id: Hex, tap: string): unknown;
   delete(id: Hex): unknown;
   entries(): Iterable<[Hex, string]> | Promise<Iterable<[Hex, string]>>;
@@ -24,8 +24,8 @@ export interface TapEvent {
   tap?: CardTap;
   step?: Progress;
   /**
-   * One of the errors of `pay`. Unless the event is settled, the tap stays saved. After a DeniedError the till waits
-   * for the expiry, and after any other it tries again when it is next opened.
+   * One of the errors of `pay`. Unless the event is settled, the tap stays saved. After a DeniedError the till never sends
+   * it again, and only waits for the expiry. After any other it tries again when it is next opened.
    */
   error?: unknown;
   /** This is the tap's last event: a final receipt, a decline or an expiry. */
@@ -89,6 +89,7 @@ export class CardTill {
     let tap: CardTap, signer: Signer;
     try {
       signer = tapSigner((tap = JSON.parse(text)));
+      if (purchaseId(tap.purchase) !== id) throw new AlteredError(id);
     } catch (cause) {
       return this.#report({ id, error: new UndecidedError(id, cause), settled: false });
     }
@@ -99,16 +100,29 @@ export class CardTill {
   }
 
   async *#follow(id: Hex, tap: CardTap, signer: Signer, signal: AbortSignal): AsyncGenerator<News> {
+    if (!tap.denied) {
+      try {
+        for await (const step of this.client.track(signer, tap.purchase, { signal })) yield { step };
+      } catch (error) {
+        // A shop that hears of a denial takes another payment. So it hears only once no restart can send this one.
+        if (!(error instanceof DeniedError) || (await this.#markDenied(id, tap))) yield { error };
+      }
+    }
+    // A denial has no proof, and the expiry will.
+    if (tap.denied)
+      yield await this.client.wait(id, { signal }).then(
+        (step) => ({ step }),
+        (error) => ({ error }),
+      );
+  }
+
+  async #markDenied(id: Hex, tap: CardTap): Promise<boolean> {
+    tap.denied = true;
     try {
-      for await (const step of this.client.track(signer, tap.purchase, { signal })) yield { step };
-    } catch (error) {
-      yield { error };
-      // A denial has no proof, and the expiry will.
-      if (error instanceof DeniedError)
-        yield await this.client.wait(id, { signal }).then(
-          (step) => ({ step }),
-          (error) => ({ error }),
-        );
+      await this.store.set(id, JSON.stringify(tap));
+      return true;
+    } catch {
+      return false;
     }
   }
 

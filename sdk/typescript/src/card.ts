@@ -23,6 +23,8 @@ export interface CardTap {
   stamp: Hex;
   signature: Hex;
   send_seed: Hex;
+  /** A `CardTill` has reported a denial, and so sends the tap no more. */
+  denied?: boolean;
 }
 
 const SELECT = fromHex("0x00a4040008f04b45535452454c00");

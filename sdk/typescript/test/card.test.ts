@@ -137,6 +137,36 @@ test("a till finishes a saved tap after a restart, past a frozen validator", { t
   assert.deepEqual([...store.keys()], ["0x01"]);
 });
 
+test("a denied tap is never sent again, and one under another id not at all", { timeout: 120_000 }, async (t) => {
+  const [client, store] = [await connect(t), new Map<sdk.Hex, string>()];
+  const tap = await client.readCard(card, sell(client));
+  const [id, denial] = [sdk.purchaseId(tap.purchase), Object.create(sdk.DeniedError.prototype)];
+  let sends = 0;
+  const denying = {
+    readCard: async () => tap,
+    track: () => {
+      sends++;
+      throw denial;
+    },
+    wait: () => Promise.reject(new Error("no node answers")),
+  };
+  const errors: unknown[] = [];
+  const run = async (events: number) => {
+    const till = await sdk.CardTill.open(denying, store, ({ error }) => errors.push(error));
+    while (errors.length < events) await sleep(1);
+    await till.close();
+  };
+  store.set(id, JSON.stringify(tap));
+  await run(2);
+  await run(3);
+  assert.deepEqual([sends, errors[0]], [1, denial]);
+
+  store.clear();
+  store.set("0x01", JSON.stringify(tap));
+  await run(4);
+  assert.ok(sends === 1 && errors[3] instanceof sdk.UndecidedError);
+});
+
 test("every tap that is revoked is paid again", { timeout: 180_000 }, async (t) => {
   let revocations = 0;
   // A cut only revokes a tap if one was in the minority's last partial blocks.
