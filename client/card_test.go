@@ -21,6 +21,7 @@ import (
 	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/client/simcard"
+	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/lab/rpctest"
 )
@@ -51,6 +52,10 @@ func atCounter(t *testing.T, nodes int, test func(*counter)) {
 
 func (c *counter) runAndFund() {
 	c.Run()
+	c.fund()
+}
+
+func (c *counter) fund() {
 	funding := c.prepare(100, 0)
 	funding.Payee = c.key.Address()
 	must(c.t, errorOf(c.pay(funding, chain.Final)))
@@ -237,6 +242,23 @@ func TestATapThatIsSavedUnderAnotherIDIsNotFinished(t *testing.T) {
 		must(c.t, c.folder.Save(chain.ID{1}, text))
 		c.open()
 		equal(c.t, errors.Is((<-c.events).Err, client.ErrAltered), true)
+	})
+}
+
+func TestKnownIssueARestartedTillRepeatsADecline(t *testing.T) {
+	atCounter(t, 1, func(c *counter) {
+		c.runAndFund()
+		till, request := c.open(), c.sell(client.Sale{Amount: 101})
+		c.take(till, request)
+		equal(c.t, errors.Is(c.settled().Err, client.ErrDeclined), true)
+		till.Close()
+		c.fund()
+		c.reconnect(client.Config{URLs: c.URLs()})
+		till = c.open()
+		c.take(till, request)
+		knownissue.Expect(c.t, "a payer who now has the money is declined", errors.Is(c.settled().Err, client.ErrDeclined))
+		c.take(till, request)
+		must(c.t, c.settled().Err)
 	})
 }
 

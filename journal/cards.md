@@ -39,6 +39,10 @@ In TypeScript they are a third argument, which older signers ignore.
 A tap is a signer, so `Track` does all the sending. The till adds the store, and goes on in the background: with an iterator, a program that left its loop at 'paid' would have left nobody to send again after a revocation.
 It refuses a request with under 15 s left, since a tap cannot outlive its purchase.
 
+At first a denied tap was sent again whenever the till was opened. A test on real nodes had `kestrel tap` denied, raised the card's limit and tapped again, and the shop got 20 for a sale of 10.
+Forgetting a denied tap would miss one that a lying node had passed on. So the till saves the denial before it reports it, and from then on only waits.
+A till could also look for an earlier decline before each tap, but that would put a round trip before every signature. So one that has restarted may repeat a decline.
+
 Times are from the card's answer to a proven 'paid', and include the synced save. A throwaway program used the Go till and five validators on loopback, on 32 cores that also ran the scenario below. Six runs:
 
 | | taps | ms |
