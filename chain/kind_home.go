@@ -70,6 +70,9 @@ func (p *Purchase) IsHomeChange() bool {
 	return p.Details.code() >= setHomeCode && p.Details.code() <= removeCode
 }
 
+// IsMove reports whether the purchase may change an account's home.
+func (p *Purchase) IsMove() bool { return p.IsHomeChange() && p.Details.code() != admitCode }
+
 // SettingHome returns the purchase by which the payer moves to the home that the payee keeps, or leaves its home if the payee is zero.
 func (p Purchase) SettingHome() (Purchase, error) { return p.withDetails(&setHomeKind, nil) }
 

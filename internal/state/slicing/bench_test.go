@@ -56,7 +56,7 @@ func BenchmarkCommit(b *testing.B) {
 	for _, c := range []struct {
 		*slicing.Directory
 		shops, moves int
-	}{{nobody, 0, 0}, {country(), countryShops, 0}, {country(), countryShops, 10}, {country(), countryShops, countryPayments}} {
+	}{{nobody, 0, 0}, {country(), countryShops, 0}, {country(), countryShops, 10}, {country(), countryShops, 160}, {country(), countryShops, countryPayments}} {
 		b.Run(fmt.Sprintf("homed=%d/moves=%d", c.shops, c.moves), func(b *testing.B) {
 			frames := retail(c.Directory, c.moves)
 			for i := 0; b.Loop(); i++ {
