@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math"
 	"strconv"
 	"strings"
 	"time"
@@ -54,7 +55,9 @@ func (c *Client) follow(ctx context.Context, params api.SubscribeParams, asks bo
 			if ctx.Err() == nil && !errors.Is(err, errLoopEnded) {
 				f.report(err)
 			}
-			if !errors.Is(err, errNoSequel) && !errors.Is(err, errNothingNewer) {
+			if hasCode(err, api.CodePruned) { // A node of another home leaves a larger gap than any.
+				f.poll.Unable(f.Node, math.MaxUint64, uptime())
+			} else if !errors.Is(err, errNoSequel) && !errors.Is(err, errNothingNewer) {
 				f.poll.Failed(f.Node)
 			}
 			if errors.Is(err, ErrConflict) || errors.Is(err, ErrSigner) || f.refusals > 2*len(c.nodes.links) {
@@ -352,6 +355,8 @@ func (f *follower) take(event api.Event, askHead func()) error {
 	if f.poll.Clear(); !event.Stale {
 		f.Served()
 		f.contradicted = false
+	} else if event.Type != api.EventHeartbeat {
+		f.Advanced()
 	}
 	reached := f.trail.head.Seq
 	if event.Type == api.EventHeartbeat { // A quiet trail has no head until its first receipt.

@@ -211,6 +211,16 @@ func (fd *Feed) fork(v *view, c Cursor) (*chain.Header, error) {
 	}
 }
 
+// Lacks reports whether a cursor is ahead of the shown chain, or on another branch. That chain then says nothing of what follows it.
+func (fd *Feed) Lacks(c Cursor) bool {
+	v := fd.chain.published.Load()
+	if c.Head() > v.shown {
+		return true
+	}
+	header, err := fd.chain.header(v, c.Head())
+	return err == nil && c.hashes != "" && short(header.Hash) != c.hash(c.Head())
+}
+
 // revoked reports whether the view knows that the cursor's latest partial block has been replaced.
 // It judges as the feed does, so a question about a payment and a subscription agree.
 func (fd *Feed) revoked(v *view, c Cursor) (bool, error) {

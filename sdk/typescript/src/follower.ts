@@ -88,7 +88,9 @@ export class Follower {
   async #recover(failure: unknown): Promise<void> {
     if (isForbidden(failure)) this.#refusals++;
     if (failure instanceof SignerError || this.#refusals > 2 * this.tour.nodes.count) throw failure;
-    if (!(failure instanceof NoSequel)) this.#poll.failed(this.tour.node);
+    if (failure instanceof RpcError && failure.reason === "pruned") {
+      this.#poll.unable(this.tour.node, Infinity, performance.now()); // A node of another home leaves a larger gap than any.
+    } else if (!(failure instanceof NoSequel)) this.#poll.failed(this.tour.node);
     await this.tour.recover(failure);
   }
 
@@ -270,7 +272,7 @@ export class Follower {
     if (!event.stale) {
       this.tour.served();
       this.#contradicted = false;
-    }
+    } else if (event.type !== "heartbeat") this.tour.advanced();
     this.#stale = event.stale ?? false;
     this.#resumeAt(event.cursor);
     return event as ChainEvent;

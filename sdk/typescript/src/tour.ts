@@ -63,6 +63,11 @@ export class Tour {
   /** Notes a success. */
   served(): void {
     this.failures = 0;
+    this.advanced();
+  }
+
+  /** Notes that a subscription's cursor has changed, so that a node which lacked what followed the old one may serve again. */
+  advanced(): void {
     this.#poll.clear();
   }
 

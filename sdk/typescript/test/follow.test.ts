@@ -18,12 +18,15 @@ function event(text: string) {
   return { type, position: { seq: Number(seq) }, cursor: text, receipts, conflict, ...flags };
 }
 
+const movedOut = { code: 2005, message: "scripted", data: { reason: "pruned", retry: "elsewhere" } };
+
 /** A node that carries on from each cursor with these events. */
 function feed(after: Record<string, string>): Script {
   return {
     kestrel_subscribe: ({ cursor = "start" }, node) => {
       for (const text of after[cursor]?.split(", ") ?? ["hang up"]) {
         if (text === "hang up") node.hangUp();
+        else if (text === "moved out") node.notify({ type: "ended", error: movedOut });
         else node.notify(event(text));
       }
       return { cursor };
@@ -94,6 +97,23 @@ test("a gap is an error that lists the receipts in doubt", async (t) => {
   assert.ok(gap instanceof ResetError);
   assert.deepEqual([gap.inDoubt.map((r) => r.reference), gap.incomplete], [["b"], false]);
   await expect(client.follow({ cursor: gap.cursor }), "partial 10");
+});
+
+test("a node of another home keeps no gap untold", async (t) => {
+  const client = await connect(t, feed({ "partial 1": "reset 9" }), feed({ "partial 1": "moved out" }));
+  const events = client.follow({ cursor: "partial 1" }, { signal: AbortSignal.timeout(30_000) });
+  await assert.rejects(async () => {
+    for await (const { type } of events) assert.equal(type, "heartbeat");
+  }, ResetError);
+});
+
+test("a shop moves there and back while its nodes are stale", async (t) => {
+  const client = await connect(
+    t,
+    feed({ "partial 1": "moved out", "partial 2 stale": "partial 3" }),
+    feed({ "partial 1": "partial 2 stale, moved out" }),
+  );
+  for await (const { position } of client.follow({ cursor: "partial 1" })) if (position.seq === 3) break;
 });
 
 test("a slow loop loses nothing", async (t) => {
