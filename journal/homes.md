@@ -58,7 +58,10 @@ The next thing to try is to hash the slices by address as they grow.
 - Moves were first applied through maps, on one core, and each shard was rebuilt: 201 ms for 10,000, and 7.2 s to load three million, on that busy machine. Sorting them into buckets gave 148 ms and 4.9 s on one core, and 68 ms and 2.8 s on four.
 - Each step of a child that was catching up turned the directory back from the present. With 200 blocks of one move each that was 29,614 jobs. A node now keeps the four directories that such children have come to.
 
-**Still dear.** A move costs 12 µs of processor time, over half of what a whole payment does, and falls on the beat. Admission does not count it as more than one payment.
+**Moves are rationed.** They fall on the beat, and one funded account can make any number, by joining and leaving its own home. On four cores of a busy Xeon, `BenchmarkCommit` took 5 to 6 ms
+without moves, 9 to 14 ms with 160, and 83 to 114 ms with 10,000. With 1,000, the first limit that was tried, it took 38 to 52 ms at a busier time: the first moves are the dearest.
+So the lanes together take 160 a beat. That is also under a million in ten minutes, so a flood cannot make parents forget the homes that their children need. Three million shops take half an hour to move in.
+Counting a move as several signatures was rejected, since that slows only the queue of checks. A flood from many accounts can still delay other moves, and a validator can ignore its own share.
 
 ## The feed
 

@@ -40,6 +40,8 @@ The slowest of those runs broke promises 14 times, and the report of which was n
 
 ## What failed
 
+- A node refused a subscription at once if the partial block after its cursor lacked the account. The new home's node judged that by its own chain, which might not have the move yet, or had revoked it. Both nodes then said `pruned`, and the
+  subscription ended for good: on real processes, in three of three clients whose move was rolled back. A node now judges only a cursor on its own chain, and clients forget a refusal when their cursor moves on.
 - Sends were passed up with `proof`, which counts as 50 calls. Under the limits of `deploy/`, a node could have sent 100 payments a second. Only a send that waits now asks for one.
 - Two pollers woke every node 40 times a second for nothing. Letting them sleep changed nothing measurable: 0.013 cores before, and 0.012 and 0.013 after.
 - The first guess for membership was a proof of each account's record, when a till first asks. That takes half a second, and a private parent refuses it. The header's commitment to the members made it needless.
