@@ -254,3 +254,13 @@ func TestSendsCostTheParentNoMoreThanTheyWouldFromAWallet(t *testing.T) {
 		}
 	})
 }
+
+// A till gives up on a node that says pruned, so a proof of absence that is only late must not end its wait.
+func TestAnExpiryWithoutItsProofIsPrunedOnlyIfNoneCanCome(t *testing.T) {
+	for code, want := range map[api.Code]api.Code{
+		api.CodePruned: api.CodePruned, api.CodeInvalidParams: api.CodePruned, api.CodeNotFound: api.CodePruned,
+		api.CodeBehind: api.CodeBehind, api.CodeOverloaded: api.CodeBehind, api.CodeRateLimited: api.CodeBehind, api.CodeCutOff: api.CodeBehind,
+	} {
+		(&fixture{T: t}).wantCode(unprovenNo(api.Errorf(code, "scripted")), want)
+	}
+}

@@ -169,10 +169,15 @@ func (q *question) checkPurchase(ctx context.Context, answer *api.Payment, p *ap
 
 // unprovenNo keeps the error about a proof of absence from being taken for the answer to the question itself.
 func unprovenNo(err error) error {
-	if refusal, ok := errors.AsType[*api.Error](err); ok {
-		return api.Errorf(api.CodePruned, "this node's parent calls it expired, and has not proved that: %s", refusal.Message)
+	refusal, ok := errors.AsType[*api.Error](err)
+	if !ok {
+		return err
 	}
-	return err
+	code := api.CodeBehind // A till must ask again for a proof that is only late.
+	if refusal.Data.Retry == api.RetryNever || refusal.Code == api.CodePruned || refusal.Code == api.CodeNotFound {
+		code = api.CodePruned
+	}
+	return api.Errorf(code, "this node's parent calls it expired, and has not proved that: %s", refusal.Message)
 }
 
 func (q *question) request(ctx context.Context, p api.RequestParams) (*api.Payment, error) {
