@@ -358,8 +358,8 @@ func (f *follower) take(event api.Event, askHead func()) error {
 	} else if event.Type != api.EventHeartbeat {
 		f.Advanced()
 	}
-	reached := f.trail.head.Seq
-	if event.Type == api.EventHeartbeat { // A quiet trail has no head until its first receipt.
+	reached := max(f.trail.head.Seq, f.trail.locked) // A trail that began at a cursor may hear of locks first.
+	if event.Type == api.EventHeartbeat {            // A quiet trail has no head until its first receipt.
 		reached = event.Position.Seq
 	}
 	old, ask := f.pace.Heard(reached, event.Stale, uptime())

@@ -46,3 +46,18 @@ func TestNoEventThatIsTwoSecondsOldLacksStale(t *testing.T) {
 		})
 	}
 }
+
+func TestABacklogThatBeginsWithALockIsStale(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := start(t, 1)
+		f.Nodes[0].Finalize()
+		cursor := f.follow(api.SubscribeParams{FromSeq: 1})("partial 1").Cursor
+		for range 30 {
+			f.Nodes[0].Finalize()
+		}
+		expect := f.follow(api.SubscribeParams{Cursor: cursor})
+		for _, want := range []string{"locked 1", "final 1", "partial 2"} {
+			equal(t, expect(want).Stale, true)
+		}
+	})
+}

@@ -148,7 +148,7 @@ export class Follower {
         if (!event.stale) this.#refreshLock(node).catch(() => {}); // The stream does not depend on it.
         const now = performance.now();
         // A quiet trail has no head until its first receipt.
-        const { seq } = event.type === "heartbeat" ? event.position : this.#trail.head;
+        const seq = event.type === "heartbeat" ? event.position.seq : this.#trail.reached;
         const { old, ask } = pace.heard(seq, now, event.stale);
         if (ask) {
           // It asks on the subscription's own connection, since a token may allow no other.

@@ -19,6 +19,11 @@ export class Trail {
     return this.#head ?? NOWHERE;
   }
 
+  /** The seq that the events have got to. A trail that began at a cursor may hear of locks first. */
+  get reached(): number {
+    return Math.max(this.head.seq, this.#locked);
+  }
+
   /** Returns the event with what only the trail knows added, or throws if it cannot come next. */
   extend(event: NodeEvent, node: string): NodeEvent {
     const { seq } = event.position;

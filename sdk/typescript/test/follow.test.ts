@@ -116,6 +116,16 @@ test("a shop moves there and back while its nodes are stale", async (t) => {
   for await (const { position } of client.follow({ cursor: "partial 1" })) if (position.seq === 3) break;
 });
 
+test("a backlog that begins with a lock is stale", async (t) => {
+  const client = await connect(t, {
+    kestrel_subscribe: ({ cursor }, node) => {
+      for (const text of ["locked 1", "partial 2"]) node.notify(event(text));
+      return { cursor, as_of: { ...as_of, seq: 100 } };
+    },
+  });
+  await expect(client.follow({ cursor: "partial 1" }), "locked 1 stale, partial 2 stale");
+});
+
 test("a slow loop loses nothing", async (t) => {
   const last = 5000;
   const client = await connect(t, {
