@@ -58,3 +58,22 @@ func TestANodeOfAnotherHomeKeepsNoGapUntold(t *testing.T) {
 		f.eventually("the shop is told of the gap", func() bool { return b.is(func() bool { return b.resets == 1 }) })
 	})
 }
+
+func TestAShopThatMovedInAGapIsToldOfItAndGoesOn(t *testing.T) {
+	test(t, func(f *fixture) {
+		old, next := f.start(nil, keeper).current(), f.start(nil, otherKeeper).current()
+		b := f.follow(old.URL, next.URL)
+		old.stop()
+		next.stop()
+		// The new home's history begins before the move, and the old one's after it.
+		for _, n := range []*running{next, old} {
+			time.Sleep(15 * time.Second)
+			n.config.Disk = new(store.Memory)
+			if n.run(); n.current() == next {
+				f.execute(f.move(shop, otherKeeper)...)
+			}
+		}
+		sale := f.sell()
+		f.eventually("the shop has the sale, and knows of the gap", func() bool { return b.is(func() bool { return b.shown[sale].Seq != 0 && b.resets > 0 }) })
+	})
+}

@@ -12,7 +12,7 @@ func (s *Subscription) Require(permit func() *api.Error) { s.permit = permit }
 // Within makes the subscription end, with the check's error, just before the first partial block that fails it. Its cursor then leads on
 // without a gap at another node. If that is the next one already, it ends the subscription in silence, and returns the error. The check may be nil.
 func (s *Subscription) Within(check func(seq uint64) *api.Error) *api.Error {
-	// A node that has yet to see a move, or has another branch, cannot judge until it has brought the cursor onto its own chain.
+	// A node that has yet to see a move, has missed it, or has another branch, cannot judge until it has brought the cursor onto its own chain.
 	if s.covers = check; check == nil || s.subscriber.hub.config.Feed.Lacks(s.cursor) {
 		return nil
 	}

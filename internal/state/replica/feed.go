@@ -211,14 +211,14 @@ func (fd *Feed) fork(v *view, c Cursor) (*chain.Header, error) {
 	}
 }
 
-// Lacks reports whether a cursor is ahead of the shown chain, or on another branch. That chain then says nothing of what follows it.
+// Lacks reports whether a cursor is ahead of the shown chain, before its history, or on another branch. That chain then says nothing of what follows it.
 func (fd *Feed) Lacks(c Cursor) bool {
 	v := fd.chain.published.Load()
 	if c.Head() > v.shown {
 		return true
 	}
 	header, err := fd.chain.header(v, c.Head())
-	return err == nil && c.hashes != "" && short(header.Hash) != c.hash(c.Head())
+	return err != nil || c.hashes == "" || short(header.Hash) != c.hash(c.Head())
 }
 
 // revoked reports whether the view knows that the cursor's latest partial block has been replaced.
