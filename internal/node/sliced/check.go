@@ -44,9 +44,12 @@ type question struct {
 	current func() bool
 	// private says that the node shows a token, which may not be allowed the proofs of the state.
 	private bool
+	// shownFinal is the seq that the node called final when it was asked. It may have that from a quicker parent than this one.
+	shownFinal uint64
 }
 
 func (q *question) ask(ctx context.Context, params any) (any, error) {
+	q.shownFinal = q.chain.Tip(chain.Final).Seq
 	switch p := params.(type) {
 	case *api.SendParams:
 		return q.send(ctx, *p)
@@ -61,8 +64,7 @@ func (q *question) ask(ctx context.Context, params any) (any, error) {
 	case *api.RecordsParams:
 		return q.records(ctx, *p)
 	case *api.BalancesParams:
-		var answer api.Balances
-		return &answer, q.dated(ctx, api.MethodBalances, p, &answer, &answer.AsOf)
+		return q.balances(ctx, *p)
 	case *api.EndParams: // Only a ledger says who the operators are. The feed brings the end back.
 		var answer api.Epochs
 		return &answer, q.call(ctx, api.MethodEnd, p, &answer)
@@ -78,13 +80,13 @@ func (q *question) dated(ctx context.Context, method string, params, result any,
 	return q.date(ctx, asOf)
 }
 
-// date makes a parent's as_of the node's own, once its chain has that position.
+// date makes a parent's as_of the node's own, once its chain has that position. A current answer never goes back on what the node has called final.
 func (q *question) date(ctx context.Context, asOf *api.AsOf) error {
 	if err := q.await(ctx, asOf.Position); err != nil {
 		return err
 	}
 	asOf.Slow = false
-	asOf.Stale = asOf.Stale || !q.current() || asOf.Position.Seq+oldestAnswer < q.chain.Tip(chain.Final).Seq
+	asOf.Stale = asOf.Stale || !q.current() || asOf.Seq < q.shownFinal || asOf.Seq+oldestAnswer < q.chain.Tip(chain.Final).Seq
 	return nil
 }
 
@@ -288,7 +290,7 @@ func isFinal(level chain.Level) bool { return level == 0 || level == chain.Final
 func (q *question) balance(ctx context.Context, p api.BalanceParams) (*api.Balance, error) {
 	var answer api.Balance
 	keepProof := p.Proof
-	p.Logins = nil
+	p.Logins, p.NotBefore = nil, max(p.NotBefore, q.shownFinal)
 	asked, err := q.withProof(&p.Proof, isFinal(p.Level), func() error { return q.dated(ctx, api.MethodBalance, &p, &answer, &answer.AsOf) })
 	proof := answer.Proof
 	switch answer.Account = p.Account; {
@@ -314,10 +316,16 @@ func (q *question) balance(ctx context.Context, p api.BalanceParams) (*api.Balan
 	return &answer, nil
 }
 
+func (q *question) balances(ctx context.Context, p api.BalancesParams) (*api.Balances, error) {
+	var answer api.Balances
+	p.NotBefore = max(p.NotBefore, q.shownFinal)
+	return &answer, q.dated(ctx, api.MethodBalances, &p, &answer, &answer.AsOf)
+}
+
 func (q *question) records(ctx context.Context, p api.RecordsParams) (*api.Records, error) {
 	var answer api.Records
 	keepProof := p.Proof
-	p.Logins = nil
+	p.Logins, p.NotBefore = nil, max(p.NotBefore, q.shownFinal)
 	asked, err := q.withProof(&p.Proof, isFinal(p.Level) && len(p.Keys) == 1, func() error { return q.dated(ctx, api.MethodRecords, &p, &answer, &answer.AsOf) })
 	switch {
 	case err != nil:
