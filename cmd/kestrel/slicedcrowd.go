@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"log/slog"
 	"os"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -12,18 +13,20 @@ import (
 	"kestrel/internal/lab/devnet"
 	"kestrel/internal/node/daemon"
 	"kestrel/internal/node/sliced"
+	"kestrel/internal/protocol/branch"
 	"kestrel/internal/state/genesis"
 	"kestrel/internal/state/slicing"
 	"kestrel/internal/state/store"
 	"kestrel/internal/transport"
 )
 
-// crowdRetain is short, since a crowd's history is in memory.
-const crowdRetain = 20 * time.Second
+// crowdRetain is short, since a crowd's history is in memory. It outlasts the time that the load's shops get to subscribe.
+const crowdRetain = 40 * time.Second
 
-// slicedCrowdCommand runs many of a devnet's sliced nodes in one process. They share nothing but the genesis.
+// slicedCrowdCommand runs many of a devnet's sliced nodes in one process. They share the genesis, and no work unless told to.
 type slicedCrowdCommand struct {
 	Genesis string `required:"" placeholder:"DIR" help:"The network's genesis folder."`
+	Share   bool   `help:"Check the signatures of each header and certificate once for all of them."`
 	Nodes   string `arg:"" help:"The file in which the devnet lists them."`
 }
 
@@ -41,6 +44,10 @@ func (c *slicedCrowdCommand) Run(ctx context.Context) error {
 		return err
 	}
 	log := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
+	var shared branch.SharedChecks
+	if c.Share {
+		shared = new(goodSignatures).check
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	for _, node := range nodes {
 		group.Go(func() error {
@@ -49,8 +56,22 @@ func (c *slicedCrowdCommand) Run(ctx context.Context) error {
 				return err
 			}
 			settings := daemon.Settings{Genesis: g, Listener: listener, Retain: crowdRetain, Log: log.With("node", node.Name)}
-			return sliced.Run(ctx, sliced.Config{Settings: settings, Slices: slicing.NewSet(slicing.Home(node.Keeper)), Parents: node.Parents, Disk: new(store.Memory)})
+			return sliced.Run(ctx, sliced.Config{Settings: settings, Slices: slicing.NewSet(slicing.Home(node.Keeper)), Parents: node.Parents, Disk: new(store.Memory), Shared: shared})
 		})
 	}
 	return group.Wait()
+}
+
+// goodSignatures grows by twenty entries a second, for as long as a benchmark runs.
+type goodSignatures struct{ seen sync.Map }
+
+func (g *goodSignatures) check(signed []byte, verify func() error) error {
+	if _, good := g.seen.Load(string(signed)); good {
+		return nil
+	}
+	err := verify()
+	if err == nil {
+		g.seen.Store(string(signed), nil)
+	}
+	return err
 }

@@ -24,11 +24,17 @@ type SlicedCost struct {
 	Receipts float64 `json:"receipts_per_second"`
 	// Lies counts the times that it caught a parent.
 	Lies int `json:"lies_caught"`
+	// OthersShare is as devnet.Network.SlicedShareChecks.
+	OthersShare bool `json:"others_share_signature_checks,omitzero"`
 }
 
 func (c *SlicedCost) String() string {
-	return fmt.Sprintf("one of %d sliced nodes: %.3f cores, at most %.0f MiB, and %.2f Mbit/s for %.0f receipts a second; it caught %d lies",
+	text := fmt.Sprintf("one of %d sliced nodes: %.3f cores, at most %.0f MiB, and %.2f Mbit/s for %.0f receipts a second; it caught %d lies",
 		c.Nodes, c.Cores, c.Memory, c.Mbit, c.Receipts, c.Lies)
+	if c.OthersShare {
+		text += "\nthe others checked the signatures of headers and certificates once for each process, which real nodes cannot"
+	}
+	return text
 }
 
 func slicedEndpoints(nodes []devnet.SlicedNode) (list []load.Endpoint) {
@@ -52,6 +58,7 @@ func (r *run) meterSliced(ctx context.Context) *SlicedCost {
 	return &SlicedCost{
 		Nodes: len(r.network.Sliced), Cores: math.Round(1e4*usage.CPU.Seconds()/duration.Seconds()) / 1e4, Memory: math.Round(float64(usage.PeakMemory) / (1 << 20)),
 		Mbit: math.Round(perSecond("received_bytes")*8/1e4) / 100, Receipts: math.Round(perSecond("receipts")), Lies: int(after["lies"]),
+		OthersShare: r.network.SlicedShareChecks(),
 	}
 }
 

@@ -15,6 +15,12 @@ import (
 // So many sliced nodes run as they are deployed, each in its own process with its own folder. The others run crowdSize to a process, and in memory.
 const soloSliced, crowdSize = 2, 125
 
+// mostUnshared is how many sliced nodes 32 cores can run, if each checks all signatures itself.
+const mostUnshared = 2000
+
+// SlicedShareChecks reports whether the sliced nodes of one process check each header's and certificate's signatures only once, which real ones cannot.
+func (n *Network) SlicedShareChecks() bool { return n.config.Sliced > mostUnshared }
+
 // A SlicedNode follows one home from two read nodes.
 type SlicedNode struct {
 	// Name is "s17", and the keeper is then account 17.
@@ -52,7 +58,7 @@ func (n *Network) layOutSliced() error {
 	}
 	for i := solo; i < len(n.Sliced); i += crowdSize {
 		host, file := n.newSlicedHost(i, 2), n.Path(n.Sliced[i].Name+".json")
-		host.arguments = append([]string{"sliced-crowd", file}, host.arguments[1:]...)
+		host.arguments = append([]string{"sliced-crowd", file, fmt.Sprint("--share=", n.SlicedShareChecks())}, host.arguments[1:]...)
 		text, _ := json.Marshal(n.Sliced[i:min(i+crowdSize, len(n.Sliced))]) // Plain values cannot fail.
 		if err := os.WriteFile(file, text, 0o600); err != nil {
 			return err

@@ -2,7 +2,6 @@ package load
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -97,7 +96,8 @@ func (l *Load) openSlicedShops(ctx context.Context) error {
 	fmt.Fprintf(l.config.Progress, "%d shops moved into %d homes in %.1f s\n", len(l.sliced.byPayee), len(nodes), time.Since(began).Seconds())
 	waiting := func(s *shop) bool { return s.passed.Load() <= settled }
 	if await(ctx, 3*attachPatience, func() bool { return !slices.ContainsFunc(l.sliced.shops, waiting) }); slices.ContainsFunc(l.sliced.shops, waiting) {
-		return errors.New("some sliced nodes do not serve their shops")
+		late := slices.DeleteFunc(slices.Clone(l.sliced.shops), func(s *shop) bool { return !waiting(s) })
+		return fmt.Errorf("%d of %d sliced nodes do not serve their shops after %v: is the machine full?", len(late), len(nodes), 3*attachPatience)
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package sliced
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -81,6 +82,7 @@ type feed struct {
 
 func (n *node) takeFeed(ctx context.Context, p *parent) error {
 	f := &feed{node: n, parent: p, chooser: branch.NewChooser(n.writer)}
+	f.chooser.Shared = n.shared
 	request := slicefeed.Request{Slices: n.chain.Slices, Epoch: n.chain.Network().Epoch, Back: startBack}
 	_ = n.write(func() error {
 		n.lastLink++
@@ -143,7 +145,7 @@ func judge(err error) error {
 func (f *feed) take(ctx context.Context, message any) error {
 	switch m := message.(type) {
 	case slicefeed.Partial:
-		frame, err := f.chain.DecodeCut(m)
+		frame, err := f.decode(m)
 		if err != nil {
 			return err
 		}
@@ -170,6 +172,23 @@ func (f *feed) take(ctx context.Context, message any) error {
 		return err
 	}
 	return nil
+}
+
+type provenCut struct {
+	data  []byte
+	frame replica.Decoded
+}
+
+// decode checks a partial block's proof, unless another parent has just sent the very same bytes.
+func (n *node) decode(data []byte) (replica.Decoded, error) {
+	if last := n.lastCut.Load(); last != nil && bytes.Equal(last.data, data) {
+		return last.frame, nil
+	}
+	frame, err := n.chain.DecodeCut(data)
+	if err == nil {
+		n.lastCut.Store(&provenCut{data, frame})
+	}
+	return frame, err
 }
 
 // hear lets a head that the node lacks make it stale only if that is signed.

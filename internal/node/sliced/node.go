@@ -16,6 +16,7 @@ import (
 	"kestrel/internal/limit"
 	"kestrel/internal/node/monitor"
 	"kestrel/internal/node/rpc"
+	"kestrel/internal/protocol/branch"
 	"kestrel/internal/protocol/tree"
 	"kestrel/internal/state/replica"
 	"kestrel/internal/state/store"
@@ -39,12 +40,15 @@ type node struct {
 	dialling client.Config
 	log      *slog.Logger
 	started  time.Time
+	shared   branch.SharedChecks
 
 	received, receipts, lies prometheus.Counter
 	// outlook is published after each change.
 	outlook  atomic.Pointer[outlook]
 	caughtUp atomic.Bool
 	busy     monitor.StepTimer
+	// lastCut is the latest to have been found whole, from any parent.
+	lastCut atomic.Pointer[provenCut]
 	// advanced is when the node started, or its head last moved.
 	advanced limit.LastSeen
 
@@ -82,7 +86,7 @@ func newNode(config *Config, disk *store.Store, writer *replica.SlicedWriter, me
 		return register.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
 	n := &node{
-		chain: writer.Sliced, log: config.Log, started: time.Now(), store: disk, writer: writer,
+		chain: writer.Sliced, log: config.Log, shared: config.Shared, started: time.Now(), store: disk, writer: writer,
 		dialling: client.Config{TLS: config.TLS, Token: config.Token, DialContext: transport.OrOS(config.Net).Dialer(nil)},
 		received: counter("kestrel_sliced_received_bytes_total", "Bytes that the parents' feeds have brought."),
 		receipts: counter("kestrel_sliced_receipts_total", "Receipts in the partial blocks that the node has taken."),

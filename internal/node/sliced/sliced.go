@@ -19,6 +19,7 @@ import (
 	"kestrel/internal/node/relay"
 	"kestrel/internal/node/rpc"
 	"kestrel/internal/node/slicefeed"
+	"kestrel/internal/protocol/branch"
 	"kestrel/internal/state/replica"
 	"kestrel/internal/state/slicing"
 	"kestrel/internal/state/store"
@@ -39,6 +40,8 @@ type Config struct {
 	Token string
 	// Disk, if set, takes the place of the data folder.
 	Disk store.Engine
+	// Shared is only for a benchmark that has more nodes than its machine could otherwise run.
+	Shared branch.SharedChecks
 }
 
 // Run runs a sliced node until the context ends or its disk fails.

@@ -56,11 +56,23 @@ type Replica interface {
 	VerifyDecoded(parent *replica.Executed, frame replica.Decoded) (*replica.Executed, error)
 }
 
+// SharedChecks returns the result of verify, or nil if another node has had that for the same bytes.
+type SharedChecks func(signed []byte, verify func() error) error
+
+func verifySigned[T interface{ Append([]byte) []byte }](shared SharedChecks, signed T, verify func(T) error) error {
+	if shared == nil {
+		return verify(signed)
+	}
+	return shared(signed.Append(nil), func() error { return verify(signed) })
+}
+
 // A Chooser keeps a replica on the best branch that it has been shown. The caller commits the store.
 type Chooser struct {
 	// PassOn, if set, is called just before a child of the head is executed, when all but its outcomes has been checked.
 	// Each head has only one such child, so a lying proposer cannot flood the tree with false ones.
 	PassOn func(complete replica.Decoded)
+	// Shared is nil, except among the nodes of a benchmark.
+	Shared SharedChecks
 
 	replica Replica
 	// passedParent is the parent of the latest that was passed on.
@@ -87,7 +99,7 @@ func (c *Chooser) Frame(frame replica.Decoded) error {
 	if header.Seq <= c.replica.Locked().Header.Seq || c.onChain(header.Seq, header.Hash) != nil {
 		return nil
 	}
-	if err := c.replica.Network().VerifyHeader(header); err != nil {
+	if err := verifySigned(c.Shared, header, c.replica.Network().VerifyHeader); err != nil {
 		return err
 	}
 	head := c.replica.Head()
@@ -121,7 +133,7 @@ func (c *Chooser) Certificate(certificate *chain.Certificate) error {
 	if certificate.Seq <= c.replica.Locked().Header.Seq {
 		return c.replica.Forks().CheckAnchor(chain.Anchor{Certificate: certificate})
 	}
-	if err := c.replica.Network().VerifyCertificate(certificate); err != nil {
+	if err := verifySigned(c.Shared, certificate, c.replica.Network().VerifyCertificate); err != nil {
 		if certificate.ByRestart() { // An honest upstream sends the restart's proof first.
 			return fmt.Errorf("%w: the certificate for %d has no votes", chain.ErrSignature, certificate.Seq)
 		}
