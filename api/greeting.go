@@ -13,6 +13,9 @@ import (
 // the calls of [Greeting]. A node answers those with its upgrade, and skips them when they come. An older one answers them as usual.
 const GreetingSubprotocol = "kestrel.greeting"
 
+// SpareSubprotocol marks a connection that the client can do without. It gives way to others of its token that find no place.
+const SpareSubprotocol = "kestrel.spare"
+
 // VersionSubprotocol is followed by the latest version of the protocol that the client implements. See [VersionOf].
 const VersionSubprotocol = "kestrel.protocol."
 

@@ -122,12 +122,24 @@ func (p *pool) dial(ctx context.Context, node int) (*link, error) {
 	return l, p.admit(ctx, l)
 }
 
+type spareKey struct{}
+
+// asSpare returns a context for work that the client can do without. The connections that it opens give way to others of the same token.
+func asSpare(ctx context.Context, spare bool) context.Context {
+	return context.WithValue(ctx, spareKey{}, spare)
+}
+
+func isSpare(ctx context.Context) bool { return ctx.Value(spareKey{}) == true }
+
 // greet connects to a node, and asks what it serves. It changes nothing in the client. It calls putOff before it waits out a rate.
 func (p *pool) greet(ctx context.Context, node int, ahead *chain.Payment, putOff func()) (*link, error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*p.config.Patience) // for up to four round trips
 	defer cancel()
 	began := uptime()
 	subprotocols := []string{compact.Subprotocol, socket.TextOnly, compact.EventsSubprotocol, compact.DeflateSubprotocol, versionSubprotocol, api.GreetingSubprotocol}
+	if isSpare(ctx) {
+		subprotocols = append(subprotocols, api.SpareSubprotocol)
+	}
 	if ahead != nil {
 		subprotocols = append(subprotocols, api.SendSubprotocol+hex.EncodeToString(ahead.Append(nil)))
 	}

@@ -71,6 +71,9 @@ func (c *Client) follow(ctx context.Context, params api.SubscribeParams, asks bo
 				yield(api.Event{}, err)
 				return
 			}
+			if node, ready := f.lookout.Standby.Ready(); ready && f.Failures == 1 {
+				f.Node = node
+			}
 		}
 	}
 }
@@ -296,7 +299,7 @@ func (f *follower) refreshLock(ctx context.Context, event *api.Event) {
 
 // scout reports how far a node has got, if it answers before the context ends.
 func (p *pool) scout(ctx context.Context, node int, sightings chan<- sighting) {
-	status, err := p.status(ctx, node)
+	status, err := p.status(asSpare(ctx, true), node)
 	if err != nil {
 		return
 	}

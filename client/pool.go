@@ -116,7 +116,7 @@ func (p *pool) link(ctx context.Context, node int) (*link, error) {
 		p.mu.Unlock()
 		return l, nil
 	}
-	dial := p.dials[node].join(p.open, func(ctx context.Context) error { return p.relink(ctx, node) })
+	dial := p.dials[node].join(p.open, func(open context.Context) error { return p.relink(asSpare(open, isSpare(ctx)), node) })
 	p.mu.Unlock()
 	if err := dial.wait(ctx); err != nil {
 		return nil, err

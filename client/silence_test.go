@@ -80,3 +80,28 @@ func TestASilentHostIsLeftEvenIfEveryCallerGivesUpFirst(t *testing.T) {
 		askInAHurry(t, f, kestrel)
 	})
 }
+
+func TestFollowGoesToItsStandbyWhenItsNodeFailsAndTheNextIsSilent(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := start(t, 3)
+		f.Run()
+		alive, kill := context.WithCancel(f.ctx)
+		defer kill()
+		first := rpctest.NewCord(alive, f.net, f.Nodes[0].URL)
+		silent := f.net.Listener()
+		defer silent.Close()
+		shop, err := client.Connect(f.ctx, client.Config{DialContext: f.DialContext, URLs: []string{first.URL, "http://" + silent.Addr().String(), f.Nodes[2].URL}})
+		must(t, err)
+		defer shop.Close()
+		time.AfterFunc(5*time.Second, kill)
+		last := time.Now()
+		for event, err := range shop.Follow(f.ctx, api.SubscribeParams{FromSeq: 1}) {
+			if must(t, err); time.Since(last) > 300*time.Millisecond {
+				t.Fatalf("nothing came for %v before seq %d", time.Since(last), event.Position.Seq)
+			}
+			if last = time.Now(); event.Position.Seq > 80 {
+				break
+			}
+		}
+	})
+}

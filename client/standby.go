@@ -47,7 +47,7 @@ func (f *follower) connect(ctx context.Context) (*link, error) {
 // standBy opens a standby in the background. A failure only shows in its silence. With shared, it first makes the client's shared connection.
 func (p *pool) standBy(ctx context.Context, node int, params api.SubscribeParams, shared bool) *standby {
 	s := &standby{node: node, events: make(chan api.Event), opened: make(chan struct{})}
-	ctx, s.stop = context.WithCancel(ctx)
+	ctx, s.stop = context.WithCancel(asSpare(ctx, true))
 	go func() {
 		defer close(s.opened)
 		if shared {

@@ -29,7 +29,7 @@ func (t *till) race(ctx context.Context, question api.RequestParams) (Receipt, e
 	defer cancel()
 	ask := func(node int) <-chan *requestAnswer {
 		answers := make(chan *requestAnswer, 1)
-		go func() { answers <- t.nodes.askRequest(asking, node, question) }()
+		go func() { answers <- t.nodes.askRequest(asSpare(asking, node == second), node, question) }()
 		return answers
 	}
 	for own, other := ask(t.Node), ask(second); ; {

@@ -101,6 +101,12 @@ func (s *Standby) Renew(now time.Duration) (node int, renew bool) {
 	return node, true
 }
 
+// Ready reports whether the standby has kept up. If so, a subscriber goes there after its first failure, since the next node may be silent.
+// After further ones it goes to each node in turn, so that none is left out.
+func (s *Standby) Ready() (node int, ready bool) {
+	return s.other.node, s.other.isWell() && s.other.seq+lagLimit > s.present.seq
+}
+
 // Heard takes note of one of the standby's events.
 func (s *Standby) Heard(event *api.Event, now time.Duration) {
 	s.reckon(now)

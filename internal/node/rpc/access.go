@@ -3,6 +3,8 @@ package rpc
 import (
 	"context"
 	"net/http"
+	"slices"
+	"strings"
 	"sync"
 
 	"kestrel/api"
@@ -69,22 +71,37 @@ func (g *guard) identify(r *http.Request, follower bool) (*access.Holder, *api.E
 
 // admit returns a caller whose calls count against the holder. It is for one request, because a proxy
 // may send several holders' requests over one connection. Its release must be called once.
-func (g *guard) admit(holder *access.Holder, connection *caller) (*caller, *api.Error) {
+// If the token has no place left, it takes that of a spare connection, unless it is spare itself.
+func (g *guard) admit(holder *access.Holder, connection *caller, spare bool) (*caller, *api.Error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	s := g.sourceOf(holder)
-	if int(s.connections.Load()) >= s.limits.connections {
+	switch {
+	case int(s.connections.Load()) < s.limits.connections:
+		s.connections.Add(1)
+	case spare || len(s.spares) == 0:
 		return nil, api.Errorf(api.CodeTooManyConnections, "%s may have %d connections", s.limits.who, s.limits.connections)
+	default: // The newest is the least likely to have become its client's main one.
+		last := len(s.spares) - 1
+		go s.spares[last].conn.Close() // Closing may write to a TLS connection, and so block.
+		s.spares = slices.Delete(s.spares, last, last+1)
 	}
-	s.connections.Add(1)
 	c := newCaller(connection.conn, s)
+	if spare {
+		s.spares = append(s.spares, c)
+	}
 	c.connection = connection
 	keep := context.AfterFunc(holder.Valid, func() { _ = c.conn.Close() })
 	c.release = func() {
 		keep()
 		g.mu.Lock()
 		defer g.mu.Unlock()
-		s.connections.Add(-1)
+		if !spare {
+			s.connections.Add(-1)
+		} else if i := slices.Index(s.spares, c); i >= 0 { // Otherwise another has its place.
+			s.spares = slices.Delete(s.spares, i, i+1)
+			s.connections.Add(-1)
+		}
 	}
 	return c, nil
 }
@@ -120,7 +137,8 @@ func (s *server) authenticate(w http.ResponseWriter, r *http.Request, follower b
 	}
 	from := connection
 	if holder != nil {
-		if from, err = s.guard.admit(holder, connection); err != nil {
+		spare := strings.Contains(strings.Join(r.Header.Values("Sec-WebSocket-Protocol"), ","), api.SpareSubprotocol)
+		if from, err = s.guard.admit(holder, connection, spare); err != nil {
 			s.turnAway(w, http.StatusTooManyRequests, err)
 			return nil
 		}

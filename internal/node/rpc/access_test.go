@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -183,5 +184,40 @@ func TestAWebSocketThatOpenedBeforeItsTokenWasListedDoesNotStayAStrangers(t *tes
 		time.Sleep(3 * time.Second)
 		_, err = shop.Balance(t.Context(), g.Address(0), chain.Final)
 		must(t, err)
+	})
+}
+
+func TestListeningAtASecondNodeTakesNoPlaceThatAnotherProgramNeeds(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		g := startGuarded(t, rpc.Access{}, rpc.Limits{}, access.Entry{Name: "shop", Connections: 2})
+		other := g.Serve(g.NewNode(replica.Options{}), rpc.Limits{})
+		g.Run()
+		// Each program needs two connections at its first node: one for its calls, and one for its events.
+		run := func(urls ...string) (events *atomic.Int64) {
+			shop, err := client.Connect(t.Context(), client.Config{URLs: urls, DialContext: g.DialContext, Token: "kestrel_shop"})
+			must(t, err)
+			t.Cleanup(shop.Close)
+			request, err := shop.NewRequest(t.Context(), client.Sale{Payee: chain.Address{1}, Amount: chain.Unit})
+			must(t, err)
+			go func() { _, _ = shop.AwaitRequest(t.Context(), request, chain.Locked) }()
+			events = new(atomic.Int64)
+			go func() {
+				for event := range shop.Follow(t.Context(), api.SubscribeParams{}) {
+					if event.Type == api.EventPartial {
+						events.Add(1)
+					}
+				}
+			}()
+			return events
+		}
+		first := run(other.URL, g.node.URL)
+		time.Sleep(3 * time.Second)
+		second := run(g.node.URL, other.URL)
+		time.Sleep(10 * time.Second)
+		if first.Load() < 120 || second.Load() < 90 {
+			t.Errorf("the programs were shown %d and %d partial blocks", first.Load(), second.Load())
+		}
+		_, err := g.dialAs("shop")
+		wantError(t, err, api.CodeTooManyConnections, "")
 	})
 }

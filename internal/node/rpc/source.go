@@ -52,6 +52,8 @@ type source struct {
 	// These change only under the lock of its owner: the server's connections, or for a token its guard.
 	connections atomic.Int64
 	left        time.Time
+	// spares are the connections of a token that give way to its others, the oldest first.
+	spares []*caller
 }
 
 type sourceLimits struct {

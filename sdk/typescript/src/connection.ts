@@ -91,6 +91,7 @@ export class Connection {
     token?: string,
     greets = false,
     private readonly payment?: Hex,
+    spare = false,
   ) {
     this.url = redact(url);
     this.#turn = turns.get(this.url) ?? 0;
@@ -98,6 +99,7 @@ export class Connection {
     const notes = greets ? [`kestrel.protocol.${LATEST_PROTOCOL}`, "kestrel.greeting"] : [];
     if (greets && canInflate) notes.push("kestrel.deflate");
     if (token !== undefined) notes.push(`kestrel.token.${token}`);
+    if (spare) notes.push("kestrel.spare");
     if (payment) notes.push(`kestrel.send.${payment}`);
     const subprotocols = notes.length === 0 ? [] : ["kestrel.json", ...notes];
     if (greets) this.#early = [];

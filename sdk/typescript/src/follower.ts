@@ -92,6 +92,7 @@ export class Follower {
       this.#poll.unable(this.tour.node, Infinity, performance.now()); // A node of another home leaves a larger gap than any.
     } else if (!(failure instanceof NoSequel)) this.#poll.failed(this.tour.node);
     await this.tour.recover(failure);
+    if (this.tour.failures === 1) this.tour.node = this.#lookout.standby.ready ?? this.tour.node;
   }
 
   /** Tells the loop, once, that it is no longer hearing from the chain. */
@@ -259,7 +260,7 @@ export class Follower {
 
   /** Closes the visit's connection if the node is better. */
   async #scout(node: number, visit: Connection): Promise<void> {
-    const { as_of } = await this.tour.call<Status>(await this.tour.nodes.link(node), "kestrel_status", {});
+    const { as_of } = await this.tour.call<Status>(await this.tour.nodes.link(node, true), "kestrel_status", {});
     if (this.#waitingOn !== visit || visit.failure) return;
     this.#lookout.arriving(visit.arrivingAt);
     if (this.#lookout.prefers(node, as_of, performance.now())) visit.close(new Moved(node));

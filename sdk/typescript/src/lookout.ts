@@ -1,6 +1,6 @@
 import type { AsOf, ChainEvent } from "./api.js";
 import { Halt, SHORT_HALT_MS } from "./halt.js";
-import { FIRST_REST_MS, LONGEST_REST_MS, PARTIAL_MS, Standby, WORRYING_LAG } from "./standby.js";
+import { FIRST_REST_MS, LAG_LIMIT, LONGEST_REST_MS, PARTIAL_MS, Standby, WORRYING_LAG } from "./standby.js";
 import { Candidates, LEAD } from "./watchdog.js";
 
 /** The silence after which a node that is well would have that lead. */
@@ -13,8 +13,6 @@ export const SLIP_LIMIT_MS = 1000;
 const SLOW_SPELL_MS = 3000;
 /** It lets the wait for one event grow to minutes. */
 const MOST_DOUBLINGS = 8;
-/** How many partial blocks a subscriber may fall behind at another node before it prefers a nearest one that is stale. */
-const LAG_LIMIT = 5;
 /** It then stays there for this long at most, and only while that shows a partial block every STAY_PATIENCE_MS. */
 const LONGEST_STAY_MS = 15_000;
 const STAY_PATIENCE_MS = 3000;

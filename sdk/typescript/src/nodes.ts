@@ -160,13 +160,13 @@ export class Nodes {
     );
   }
 
-  /** Returns the shared link to a node, and makes it if need be. */
-  async link(node: number): Promise<Link> {
+  /** Returns the shared link to a node, and makes it if need be. One that is made `spare` gives way to its token's others. */
+  async link(node: number, spare = false): Promise<Link> {
     const existing = this.#shared.get(node);
-    const link = await (existing ?? this.#share(node));
+    const link = await (existing ?? this.#share(node, spare));
     if (!existing || !link.connection.failure) return link;
     // Another operation may have replaced it while this one waited.
-    return this.#shared.get(node) === existing ? this.#share(node) : this.link(node);
+    return this.#shared.get(node) === existing ? this.#share(node, spare) : this.link(node, spare);
   }
 
   #beginWith(link: Link, failures: unknown[]): void {
@@ -181,8 +181,8 @@ export class Nodes {
     this.#keep(link);
   }
 
-  #share(node: number): Promise<Link> {
-    const dialing = this.dial(node);
+  #share(node: number, spare: boolean): Promise<Link> {
+    const dialing = this.dial(node, spare);
     this.#shared.set(node, dialing);
     dialing.then(
       (link) => this.#keep(link),
@@ -217,15 +217,15 @@ export class Nodes {
   }
 
   /** Makes a link for the caller alone. */
-  async dial(node: number): Promise<Link> {
-    return this.#finish(await this.#greet(node));
+  async dial(node: number, spare = false): Promise<Link> {
+    return this.#finish(await this.#greet(node, { spare }));
   }
 
   /** Repeats `#greet` for as long as the node, or a proxy before it, says to try later. */
   async #greetPatiently(node: number, putOff: () => void, signal: AbortSignal): Promise<Greeting> {
     for (let refusals = 0, giveUp = performance.now() + CONNECT_PATIENCE_MS; ; refusals++) {
       try {
-        return await this.#greet(node, putOff, signal, this.ahead?.payment);
+        return await this.#greet(node, { putOff, signal, payment: this.ahead?.payment });
       } catch (failure) {
         if (refusals === 0 && failure instanceof Silence && !signal.aborted) continue; // A balancer may choose better.
         if (!(failure instanceof RpcError && failure.retry === "later")) throw failure;
@@ -238,10 +238,13 @@ export class Nodes {
   }
 
   /** Connects to a node, and asks what it serves. That changes nothing in the client. It calls `putOff` before it waits out a rate. */
-  async #greet(node: number, putOff?: () => void, signal?: AbortSignal, payment?: Hex): Promise<Greeting> {
+  async #greet(
+    node: number,
+    { putOff, signal, payment, spare }: { putOff?: () => void; signal?: AbortSignal; payment?: Hex; spare?: boolean },
+  ): Promise<Greeting> {
     if (this.closed) throw new ClosedError();
     for (const old of this.#connections) if (old.failure) this.#connections.delete(old);
-    const connection = new Connection(this.urls[node]!, this.#token, true, payment);
+    const connection = new Connection(this.urls[node]!, this.#token, true, payment, spare);
     const dialed = performance.now();
     connection.onSilence = () => this.advisor.unanswered(node, performance.now());
     this.#connections.add(connection);

@@ -19,8 +19,8 @@ export class StandbyLink {
     heard: () => void,
   ) {
     const listen = async () => {
-      if (shared) await tour.nodes.link(node);
-      const link = (this.#link = await tour.nodes.dial(node));
+      if (shared) await tour.nodes.link(node, true);
+      const link = (this.#link = await tour.nodes.dial(node, true));
       if (this.#ended) return this.close();
       link.connection.onEvent = (event) => (standby.heard(event, performance.now()), heard());
       const { subscription, as_of } = await tour.call<Opened>(link, "kestrel_subscribe", params);

@@ -13,6 +13,8 @@ export const FIRST_REST_MS = 2000;
 export const LONGEST_REST_MS = 32_000;
 /** How many partial blocks slow events may put it behind before its loop is told. */
 export const WORRYING_LAG = 20;
+/** How many partial blocks a subscriber may fall behind at another node before it prefers a nearest one that is stale. */
+export const LAG_LIMIT = 5;
 /** How much later than its standby a node may show each partial block for good. Neighbours differ by that much. */
 const TOLERATED_MS = 10;
 /**
@@ -113,6 +115,14 @@ export class Standby {
     this.#renewAt = now + Math.min(STANDBY_PATIENCE_MS * 2 ** laps, LONGEST_REST_MS);
     [this.#other, this.#chosenAt, this.#lateMs, this.#earlyMs] = [new Runner(node), now, 0, 0];
     return node;
+  }
+
+  /**
+   * The standby's node, if it has kept up. A subscriber goes there after its first failure, since the next node may be
+   * silent. After further ones it goes to each node in turn, so that none is left out.
+   */
+  get ready(): number | undefined {
+    return this.#other.isWell && this.#other.seq + LAG_LIMIT > this.#present.seq ? this.#other.node : undefined;
   }
 
   /** Takes note of one of the standby's events. */

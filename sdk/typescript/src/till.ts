@@ -99,7 +99,7 @@ export class Till {
     const own = ask(this.tour.link());
     // During a sale it asks the next best node too. So a node that is slow, or has just failed, delays no sale.
     const racing = openAt === undefined && nodes.count > 1;
-    const first = await (racing ? this.#ifNews(own, ask(nodes.link(nodes.advisor.best(node)))) : own);
+    const first = await (racing ? this.#ifNews(own, ask(nodes.link(nodes.advisor.best(node), true))) : own);
     if (!("answer" in first)) return first;
     const { link, answer } = first;
     // A payer is left to its attempt, whose decline is proven anyway.

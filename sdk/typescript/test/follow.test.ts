@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Connection } from "../src/connection.js";
-import { type ChainEvent, ConflictError, ResetError, RpcError, followEpochs } from "../src/index.js";
+import { type ChainEvent, Client, ConflictError, ResetError, RpcError, followEpochs } from "../src/index.js";
 import { Lookout } from "../src/lookout.js";
 import { LATEST_PROTOCOL } from "../src/network.js";
 import { type Script, as_of, connect, finalBlock, refusal, setClockAhead } from "./scripted.js";
@@ -300,6 +300,46 @@ test("a loop that stalls holds only a few megabytes of events", async (t) => {
   await clock.until(connection.opened(1000).then(() => connection.call("kestrel_subscribe", {}, 1000)));
   await clock.until(new Promise<void>((resolve) => clock.after(500, resolve)));
   assert.ok(connection.failure && sent < 12, `${sent} were sent`);
+});
+
+test("follow goes to its spare standby when its node fails and the next is silent", async (t) => {
+  const clock = new Virtual(t);
+  const head = () => Math.floor(clock.now / 100) + 1;
+  const spare: boolean[][] = [[], [], []];
+  const urls = spare.map((subscriptions, node) =>
+    clock.listen((socket, { headers }) => {
+      const send = (message: object) => socket.send(JSON.stringify(message));
+      let subscription = 0;
+      const stream = (own: number, seq: number): void => {
+        if (own !== subscription || socket.readyState !== socket.OPEN) return;
+        if (node === 0 && clock.now > 5000) return socket.terminate();
+        for (; seq <= head(); seq++) send({ params: { subscription, event: event(`partial ${seq}`) } });
+        clock.after(20, () => stream(own, seq));
+      };
+      socket.on("message", (text) => {
+        const { id, method, params } = JSON.parse(`${text}`);
+        const result = { lane: node, slot: 1, as_of: { ...as_of, seq: head() }, subscription: id, cursor: "partial 0" };
+        if (node === 0 && clock.now > 5000) return socket.terminate();
+        if (node === 1) return;
+        send({ id, result: method === "kestrel_network" ? vectors.genesis : result });
+        if (method !== "kestrel_subscribe") return;
+        subscriptions.push(headers["sec-websocket-protocol"]!.includes("kestrel.spare"));
+        stream((subscription = id), params.cursor ? Number(params.cursor.split(" ")[1]) + 1 : head());
+      });
+    }),
+  );
+  const follow = async () => {
+    const client = await Client.connect({ urls });
+    let last = clock.now;
+    for await (const { position } of client.follow({ cursor: "partial 0" })) {
+      assert.ok(clock.now - last < 300, `nothing came for ${clock.now - last} ms before seq ${position.seq}`);
+      last = clock.now;
+      if (position.seq > 60) break;
+    }
+    client.close();
+  };
+  await clock.until(follow());
+  assert.deepEqual(spare, [[false], [], [true, true]]);
 });
 
 test("the cursor of a first stale heartbeat keeps the start", async (t) => {

@@ -1,6 +1,6 @@
 // A clock and a network in memory, so that a test's seconds pass at once, and a busy machine cannot make a timer fire.
 
-import { createServer } from "node:http";
+import { type IncomingMessage, createServer } from "node:http";
 import net from "node:net";
 import os from "node:os";
 import { Duplex } from "node:stream";
@@ -55,7 +55,7 @@ export class Virtual {
   }
 
   /** Starts a WebSocket server, and returns its URL. While `busy`, its proxy asks new clients to come back in a second. */
-  listen(serve: (socket: WebSocket) => void, busy = () => false): string {
+  listen(serve: (socket: WebSocket, request: IncomingMessage) => void, busy = () => false): string {
     const server = createServer();
     new WebSocketServer({
       server,
