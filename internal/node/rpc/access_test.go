@@ -202,8 +202,8 @@ func TestListeningAtASecondNodeTakesNoPlaceThatAnotherProgramNeeds(t *testing.T)
 			go func() { _, _ = shop.AwaitRequest(t.Context(), request, chain.Locked) }()
 			events = new(atomic.Int64)
 			go func() {
-				for event := range shop.Follow(t.Context(), api.SubscribeParams{}) {
-					if event.Type == api.EventPartial {
+				for event, err := range shop.Follow(t.Context(), api.SubscribeParams{}) {
+					if err == nil && event.Type == api.EventPartial {
 						events.Add(1)
 					}
 				}
