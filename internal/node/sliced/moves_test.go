@@ -77,3 +77,27 @@ func TestAShopThatMovedInAGapIsToldOfItAndGoesOn(t *testing.T) {
 		f.eventually("the shop has the sale, and knows of the gap", func() bool { return b.is(func() bool { return b.shown[sale].Seq != 0 && b.resets > 0 }) })
 	})
 }
+
+// Until its next commit, it can still read the headers that it has given up.
+func TestANodeThatHasJustJumpedDoesNotJudgeAnOldCursor(t *testing.T) {
+	test(t, func(f *fixture) {
+		hub := f.start(nil, keeper).current()
+		time.Sleep(5 * time.Second)
+		n := f.start(func(c *Config) { c.Parents = []string{hub.URL} }, keeper).current()
+		params, opened := api.SubscribeParams{Accounts: []chain.Address{f.Address(shop)}}, api.Subscription{}
+		if err := n.call(api.MethodSubscribe, params, &opened); err != nil {
+			f.Fatal(err)
+		}
+		hub.stop()
+		f.execute(f.move(shop, otherKeeper)...)
+		time.Sleep(15*time.Second + commitEvery/4)
+		oldest := n.status().Oldest
+		hub.config.Disk = new(store.Memory)
+		hub.run()
+		f.eventually("the node has jumped", func() bool { return n.status().Oldest > oldest })
+		params.Cursor = opened.Cursor
+		if err := n.call(api.MethodSubscribe, params, nil); err != nil {
+			f.Fatal("it should have told of the gap:", err)
+		}
+	})
+}

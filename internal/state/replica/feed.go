@@ -214,7 +214,7 @@ func (fd *Feed) fork(v *view, c Cursor) (*chain.Header, error) {
 // Lacks reports whether a cursor is ahead of the shown chain, before its history, or on another branch. That chain then says nothing of what follows it.
 func (fd *Feed) Lacks(c Cursor) bool {
 	v := fd.chain.published.Load()
-	if c.Head() > v.shown {
+	if c.Head() > v.shown || c.Head() < v.history[0].after { // Headers before the history can be read until the next commit.
 		return true
 	}
 	header, err := fd.chain.header(v, c.Head())
