@@ -1,0 +1,169 @@
+package kestrel.till;
+
+import java.util.Arrays;
+import java.util.List;
+
+/** What a till knows of its chain and its nodes, which it keeps fresh. Other threads may read only the volatile fields. */
+final class Nodes {
+  private static final long POLL = 2000, HEAD_START = 100, EPOCHS_TIMEOUT = 10_000;
+
+  /** A current node's word on the chain's time, and the stamp of its locked partial block. */
+  final class Sighting {
+    final long slotMillis;
+    final byte[] stamp;
+    private final long at = loop.now(), atWall = loop.wallClock();
+
+    Sighting(Json status) {
+      slotMillis = 500 * Math.min(status.get("slot").number(), 2 * Bytes.MAX_U32);
+      Json locked = status.get("locked");
+      stamp = Bytes.join(Bytes.u64(locked.get("seq").number()), Bytes.slice(locked.get("hash").hash(), 0, 8));
+      Check.that(slotMillis > 0 && locked.get("seq").number() > 0, "the chain has not begun");
+    }
+
+    /** Android's monotonic clock stands still while the device sleeps, so the wall clock counts too. */
+    long age() {
+      return Math.max(loop.now() - at, loop.wallClock() - atWall);
+    }
+
+    long chainMillis() {
+      return slotMillis + age();
+    }
+  }
+
+  final Loop loop;
+  final Advisor advisor;
+  final Ed25519 ed25519;
+  volatile Network network;
+  volatile Sighting sighting;
+  /** The latest that a node has named, without proof. */
+  volatile long claimedEpoch;
+  /** What went wrong last at each node, while the till connects. */
+  final String[] problems;
+  private final byte[] chain;
+  private final long[] lanes;
+  private final boolean[] asking, learning;
+  private int polls;
+
+  Nodes(Loop loop, int count, byte[] chain, Ed25519 ed25519) {
+    this.loop = loop;
+    this.chain = chain;
+    this.ed25519 = ed25519;
+    advisor = new Advisor(loop, count);
+    problems = new String[count];
+    Arrays.fill(problems, "it did not answer");
+    asking = new boolean[count];
+    learning = new boolean[count];
+    lanes = new long[count];
+    for (int node = 0; node < count; node++) lanes[node] = node;
+  }
+
+  /** Gets the genesis and the epochs from whichever node gives them first, and then keeps asking for the status. */
+  void connect(Runnable connected) {
+    for (int node = 0; node < advisor.count; node++) connect(node, connected);
+  }
+
+  private void connect(int node, Runnable connected) {
+    if (network != null) return;
+    loop.call(node, "kestrel_network", Json.object("successor", true), EPOCHS_TIMEOUT, checked((answer, failure) -> {
+      if (failure != null) {
+        problems[node] = failure.message;
+        loop.after(Math.max(500, failure.hintMillis), () -> connect(node, connected));
+        return;
+      }
+      Genesis genesis = new Genesis(answer.get("genesis"));
+      Check.that(Arrays.equals(genesis.chain, chain), "it serves another chain, " + Bytes.hex(genesis.chain));
+      if (network != null) return;
+      network = new Network(genesis, ed25519);
+      for (int each = 0; each < advisor.count; each++) askStatus(each);
+      loop.after(POLL, this::poll);
+      connected.run();
+    }));
+  }
+
+  /** Gives a reply a failure instead, if it finds the result malformed or false. */
+  static Loop.Reply checked(Loop.Reply reply) {
+    return (result, failure) -> {
+      try {
+        reply.accept(result, failure);
+      } catch (IllegalArgumentException e) {
+        if (failure != null) throw e;
+        reply.accept(null, Failure.of(e.getMessage()));
+      }
+    };
+  }
+
+  /** Asks the node in use, and one more in turn. So a node that hides a change of validators cannot do so for long. */
+  private void poll() {
+    loop.after(POLL, this::poll);
+    refresh();
+    askStatus(polls++ % advisor.count);
+  }
+
+  /** Asks the node in use for its status, and the next as well if that is not current soon. */
+  void refresh() {
+    refresh(advisor.best(-1), advisor.count, sighting);
+  }
+
+  private void refresh(int node, int left, Sighting old) {
+    askStatus(node);
+    loop.after(HEAD_START, () -> {
+      if (sighting == old && left > 1) refresh((node + 1) % advisor.count, left - 1, old);
+    });
+  }
+
+  private void askStatus(int node) {
+    if (asking[node]) return;
+    asking[node] = true;
+    long askedAt = loop.now();
+    boolean[] answered = {false};
+    loop.after(advisor.acceptance.limit(), () -> {
+      if (!answered[0]) advisor.setUnanswered(node, true);
+    });
+    loop.call(node, "kestrel_status", Json.object(), 2 * Advisor.PATIENCE, checked((status, failure) -> {
+      asking[node] = false;
+      answered[0] = true;
+      advisor.setUnanswered(node, failure != null || status.get("as_of").get("stale").flag());
+      if (failure == null) noteStatus(node, status, loop.now() - askedAt);
+    }));
+  }
+
+  private void noteStatus(int node, Json status, long roundTrip) {
+    lanes[node] = status.get("lane").number(lanes[node]);
+    noteSlowness(node, status);
+    claimedEpoch = Math.max(claimedEpoch, status.get("epoch").number(0));
+    if (status.get("epoch").number(0) > network.latest().epoch && !learning[node]) {
+      learning[node] = true;
+      learnEpochs(node, () -> learning[node] = false);
+    }
+    if (status.get("as_of").get("stale").flag()) return;
+    if (sighting == null) advisor.expect(Math.min(roundTrip, Advisor.PATIENCE));
+    if (sighting == null || node == advisor.best(-1) || sighting.age() >= POLL) sighting = new Sighting(status);
+  }
+
+  void noteSlowness(int node, Json answer) {
+    if (answer.get("as_of").get("slow").flag()) advisor.callsItselfSlow(node);
+  }
+
+  /** Adopts the epochs that a node can prove, if any, and then goes on. */
+  void learnEpochs(int node, Runnable then) {
+    Json params = Json.object("after", network.latest().epoch, "protocol", (long) Network.PROTOCOL);
+    loop.call(node, "kestrel_epochs", params, EPOCHS_TIMEOUT, checked((answer, failure) -> {
+      if (failure == null) network = Epochs.follow(network, answer);
+      loop.after(0, then);
+    }));
+  }
+
+  /** Returns the lane so many after a node's nearest. Any node forwards to any lane, so even a till with one URL can leave a bad one. */
+  int lane(int node, int steps) {
+    List<Integer> all = network.latest().lanes();
+    int at = 0;
+    while (at < all.size() && all.get(at) < lanes[node]) at++;
+    return all.get((at + steps) % all.size());
+  }
+
+  /** How long a purchase can still be sent, or zero if that is unknown. */
+  long lifeOf(Purchase purchase) {
+    Sighting latest = sighting;
+    return latest == null ? 0 : purchase.expiry * 1000 - latest.chainMillis();
+  }
+}

@@ -1,0 +1,64 @@
+package kestrel.till;
+
+import static kestrel.till.Bytes.join;
+import static kestrel.till.Bytes.u8;
+
+import java.util.Arrays;
+
+/** What a card leaves behind: its consent to one purchase. Whoever steals it can only send that same purchase. */
+public final class Tap {
+  private static final int CARD_KEY = 8, FOR_ANOTHER_ACCOUNT = 128;
+
+  final Purchase purchase;
+  private final byte[] card, stamp, signature, sendSeed, sendKey;
+
+  Tap(Purchase purchase, byte[] card, byte[] stamp, byte[] signature, byte[] sendSeed, byte[] sendKey) {
+    byte[] message = Tag.CARD.hash(Tag.ENDORSEMENT.hash(purchase.id, sendKey), stamp);
+    Check.that(P256.verify(card, message, signature), "the card's signature is not of this tap");
+    this.purchase = purchase;
+    this.card = card;
+    this.stamp = stamp;
+    this.signature = signature;
+    this.sendSeed = sendSeed;
+    this.sendKey = sendKey;
+  }
+
+  /** Reads the form that the Go and TypeScript libraries save too. */
+  static Tap restore(byte[] text, Ed25519 ed25519) {
+    Json saved = Json.parse(Bytes.text(text));
+    byte[] seed = saved.get("send_seed").bytes(32);
+    return new Tap(Purchase.restore(saved.get("purchase")), saved.get("card").bytes(65), saved.get("stamp").bytes(16),
+        saved.get("signature").bytes(64), seed, ed25519.publicKey(seed));
+  }
+
+  byte[] save() {
+    Json saved = Json.object("purchase", purchase.save(), "card", card, "stamp", stamp, "signature", signature, "send_seed", sendSeed);
+    return Bytes.utf8(saved.toString());
+  }
+
+  byte[] payment(int lane, byte[] nonce, Ed25519 ed25519) {
+    boolean own = Arrays.equals(purchase.payer, Bytes.slice(Tag.ADDRESS.hash(card), 12, 32));
+    byte[] kind = own ? u8(CARD_KEY) : join(u8(CARD_KEY + FOR_ANOTHER_ACCOUNT), purchase.payer);
+    byte[] sent = ed25519.sign(sendSeed, Tag.PAYMENT.hash(purchase.id, u8(lane), nonce));
+    return join(purchase.chain, u8(lane), kind, card, signature, stamp, sendKey, nonce, purchase.terms, sent);
+  }
+
+  /** The purchase's id, by which the back office finds and refunds it. */
+  public String id() {
+    return Bytes.hex(purchase.id);
+  }
+
+  public String payer() {
+    return Bytes.hex(purchase.payer);
+  }
+
+  /** The request's reference, which ties a tap to its order after a restart. */
+  public String reference() {
+    return purchase.reference;
+  }
+
+  /** When the tap dies, in seconds since 1970 by the chain's clock. */
+  public long expiry() {
+    return purchase.expiry;
+  }
+}

@@ -1,0 +1,14 @@
+package kestrel.till;
+
+import java.io.IOException;
+import java.util.Map;
+
+/** Keeps a till's taps until they are settled. It must be safe for concurrent use. */
+public interface TapStore {
+  /** Returns once the tap would survive a loss of power. If the id is there already, either tap will do. */
+  void save(String id, byte[] tap) throws IOException;
+
+  void delete(String id) throws IOException;
+
+  Map<String, byte[]> load() throws IOException;
+}

@@ -1,0 +1,133 @@
+package kestrel.till;
+
+import static kestrel.till.Tests.holds;
+import static kestrel.till.Tests.same;
+
+import example.SimulatedCard;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+
+/** A till on real processes. It waits for events, and holds nothing to a time. */
+final class DevnetTest {
+  private final Devnet net = new Devnet();
+  private final TapStore store = net.store("till");
+  private final BlockingQueue<TapEvent> events = new LinkedBlockingQueue<>();
+  private Till till = open(new HttpTransport(null));
+
+  private DevnetTest() throws Exception {}
+
+  static void testATillsDay() throws Exception {
+    DevnetTest day = new DevnetTest();
+    day.sellsAsTheReadmeShows();
+    day.takesATapAgainAfterADecline();
+    day.takesNothingFromABadCardOrRequest();
+    day.finishesSavedTapsAfterARestart();
+    day.paysPastAFrozenLane();
+    day.followsNewValidatorsAndPaysPastADeadOne();
+    day.till.close();
+    same(day.store.load().keySet(), Set.of());
+    // Each sale was paid once.
+    same(Json.parse(day.net.kestrel("balance", day.net.shop, "--json")).get("balance").text(), "9500000");
+  }
+
+  private Till open(Transport transport) throws IOException {
+    return Till.open(net.chain, net.urls, store, events::add, transport, Ed25519.PORTABLE);
+  }
+
+  private Request request(long amount) throws TapException {
+    return till.newRequest(net.shop, amount, "caf\u00e9 & \"tea\"", 600);
+  }
+
+  private String settle(Tap tap) throws InterruptedException {
+    for (; ; ) {
+      TapEvent event = Devnet.next(events);
+      same(event.id, tap.id());
+      if (event.isSettled()) return event.toString();
+    }
+  }
+
+  private void sell() throws Exception {
+    same(settle(till.take(net.card(), request(1_000_000))), "PAID FINAL");
+  }
+
+  private void sellsAsTheReadmeShows() throws Exception {
+    String java = System.getProperty("java.home") + "/bin/java";
+    String output = net.run(List.of(java, "-cp", System.getProperty("java.class.path"), "example.Shop", net.shop, "card.key", net.account));
+    holds(output.startsWith("The card may leave.") && output.endsWith("PAID FINAL\n"), output);
+  }
+
+  private void takesATapAgainAfterADecline() throws Exception {
+    String own = net.newKey("empty.key", "--p256").get("address").text();
+    Card card = new SimulatedCard(net.folder.resolve("empty.key"), own);
+    Request brief = till.newRequest(net.shop, 1_000_000, "brief", 59), lasting = request(1_000_000);
+    for (Request request : List.of(brief, brief, lasting)) same(settle(till.take(card, request)), "DECLINED insufficient_funds");
+    net.kestrel("pay", "--key", "net/keys/account-1.key", "--to", "empty.key", "--amount", "5");
+    for (Request request : List.of(brief, lasting)) same(settle(till.take(card, request)), "PAID FINAL"); // Each must name its fence.
+    same(settle(till.take(net.card(), lasting)), "DECLINED already_paid");
+  }
+
+  private void takesNothingFromABadCardOrRequest() throws Exception {
+    fails(TapException.Reason.REQUEST_ENDING, net.card(), till.newRequest(net.shop, 1, "", 5));
+    fails(TapException.Reason.CARD, command -> new byte[] {0x6a, (byte) 0x82}, request(1));
+    Card card = net.card();
+    fails(TapException.Reason.CARD, command -> {
+      if (command[0] != 0) throw new IOException("the card has left");
+      return card.transmit(command);
+    }, request(1));
+  }
+
+  private void fails(TapException.Reason reason, Card card, Request request) {
+    try {
+      throw new AssertionError("it took " + till.take(card, request).id());
+    } catch (TapException e) {
+      same(e.reason, reason);
+    }
+  }
+
+  private void finishesSavedTapsAfterARestart() throws Exception {
+    till.close();
+    till = open((url, body, timeout) -> {
+      if (Bytes.text(body).contains("kestrel_send")) throw new IOException("the line is down");
+      return new HttpTransport(null).post(url, body, timeout);
+    });
+    Request request = request(1_000_000);
+    Tap tap = till.take(net.card(), request);
+    till.close();
+    same(store.load().keySet(), Set.of(tap.id()));
+    till = open(new HttpTransport(null));
+    same(settle(tap), "PAID FINAL");
+    till.close();
+
+    CardReader reader = new CardReader(net.card());
+    Purchase late = request.attempt(reader.account, BigInteger.ZERO, 1, 0, request.since, null);
+    Tap dead = reader.sign(late, new byte[16], new byte[32], Ed25519.PORTABLE);
+    store.save(dead.id(), dead.save());
+    String damaged = "0x" + "00".repeat(32);
+    store.save(damaged, Bytes.utf8("{"));
+    till = open(new HttpTransport(null));
+    TapEvent unreadable = Devnet.next(events);
+    holds(unreadable.id.equals(damaged) && unreadable.kind == TapEvent.Kind.UNDECIDED && store.load().containsKey(damaged), unreadable);
+    store.delete(damaged);
+    same(settle(dead), "EXPIRED");
+  }
+
+  private void paysPastAFrozenLane() throws Exception {
+    Request request = request(1_000_000);
+    Devnet.signal("STOP", net.pid(0));
+    same(settle(till.take(net.card(), request)), "PAID FINAL");
+    Devnet.signal("CONT", net.pid(0));
+  }
+
+  private void followsNewValidatorsAndPaysPastADeadOne() throws Exception {
+    net.kestrel("act", "draft", "validators", "--remove=0", "--give-up-history", "--allow-halt", "--out", "remove.act");
+    for (int operator = 0; operator < 3; operator++) net.kestrel("act", "sign", "remove.act", "--key", "net/keys/operator-" + operator + ".key", "--yes");
+    net.kestrel("act", "submit", "remove.act", "--timeout", "3m");
+    sell();
+    Devnet.signal("KILL", net.pid(1));
+    sell();
+  }
+}

@@ -1,0 +1,129 @@
+package kestrel.till;
+
+import static kestrel.till.Tests.holds;
+import static kestrel.till.Tests.same;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** What a till tells its shop when nodes revoke, refuse or lie. */
+final class PaymentTest {
+  private static final Json PAID = FakeChain.receipt(null), DECLINED = FakeChain.receipt("insufficient_funds");
+
+  private final FakeChain chain = new FakeChain(3);
+  private final Tap tap = FakeChain.tap(1);
+  private final Payment payment = chain.buy(tap, false);
+
+  private PaymentTest answer(Object... members) {
+    chain.latest().answer(members);
+    chain.run(0);
+    return this;
+  }
+
+  private PaymentTest accept() {
+    same(chain.latest().method, "kestrel_send");
+    return answer("acceptance", Json.object("last_slot", 1L));
+  }
+
+  private PaymentTest prove(Json receipt, long seq, Level level) {
+    return answer("state", level.wireName(), "receipt", receipt, "proof", FakeChain.proof(tap, receipt, seq, level), "cursor", "c");
+  }
+
+  private PaymentTest refuse(String reason) {
+    chain.latest().refuse(reason, 0);
+    chain.run(50);
+    return this;
+  }
+
+  private PaymentTest told(String... events) {
+    same(chain.events, List.of(events));
+    return this;
+  }
+
+  static void testARevokedTapIsSentThroughAnotherLane() {
+    PaymentTest t = new PaymentTest().accept().prove(PAID, 1, Level.PROVISIONAL).answer("state", "dropped", "revoked", true);
+    t.chain.run(25);
+    t.accept().prove(PAID, 2, Level.FINAL).told("PAID PROVISIONAL", "REVOKED", "PAID FINAL");
+    holds(t.chain.sends.get(0).params.get("payment").bytes()[32] != t.chain.sends.get(1).params.get("payment").bytes()[32], "the same lane");
+    holds(t.chain.open.isEmpty(), "it goes on asking");
+  }
+
+  static void testALockElsewhereRevokes() {
+    new PaymentTest().accept().prove(PAID, 1, Level.PROVISIONAL).prove(DECLINED, 2, Level.FINAL).told("PAID PROVISIONAL", "REVOKED", "DECLINED insufficient_funds");
+  }
+
+  static void testANodeThatIsBehindRevokesNothing() {
+    new PaymentTest().accept().prove(PAID, 1, Level.PROVISIONAL).answer("state", "pending").told("PAID PROVISIONAL");
+  }
+
+  static void testNoWordUndoesALock() {
+    new PaymentTest().accept().prove(PAID, 1, Level.LOCKED).answer("state", "expired", "revoked", true).told("PAID LOCKED");
+  }
+
+  static void testADeclineCountsOnlyOnceItIsFinal() {
+    PaymentTest t = new PaymentTest().accept().prove(DECLINED, 1, Level.PROVISIONAL).told().answer("state", "pending", "revoked", true);
+    t.prove(PAID, 2, Level.FINAL).told("PAID FINAL");
+    new PaymentTest().accept().prove(DECLINED, 1, Level.LOCKED).told();
+  }
+
+  static void testAFalseReceiptMovesItOn() {
+    Tap other = FakeChain.tap(0), tap = FakeChain.tap(1);
+    Json good = FakeChain.proof(tap, PAID, 1, Level.FINAL);
+    for (Object[] lie : new Object[][] {
+        {"state", "final", "receipt", PAID},
+        {"state", "final", "receipt", DECLINED, "proof", good},
+        {"state", "final", "receipt", PAID, "proof", FakeChain.proof(other, PAID, 1, Level.FINAL)},
+        {"state", "final", "receipt", PAID, "proof", Json.parse(good.toString().replace("\"voter\":2", "\"voter\":3"))},
+        {"state", 7L}}) {
+      same(new PaymentTest().accept().answer(lie).told().accept().chain.latest().node, 1);
+    }
+  }
+
+  static void testTheLevelIsTheProofs() {
+    PaymentTest t = new PaymentTest().accept();
+    t.answer("state", "final", "receipt", PAID, "proof", FakeChain.proof(t.tap, PAID, 1, Level.PROVISIONAL)).told("PAID PROVISIONAL");
+  }
+
+  static void testAnExpiryNeedsItsProof() {
+    PaymentTest t = new PaymentTest().accept().answer("state", "expired");
+    same(t.chain.latest().method, "kestrel_absence");
+    t.answer("proof", Tests.V5.get("absence").get("cases").list().get(0).get("proof")).told();
+    t.accept().answer("state", "expired").refuse("not_found").told().accept().prove(PAID, 1, Level.FINAL).told("PAID FINAL");
+  }
+
+  static void testADenialTakesTwoNodesAndDecidesNothing() {
+    PaymentTest t = new PaymentTest().refuse("over_budget").told().refuse("over_budget").answer("state", "pending").told("UNDECIDED over_budget");
+    t.chain.run(25);
+    t.prove(PAID, 1, Level.FINAL).told("UNDECIDED over_budget", "PAID FINAL");
+    same(t.chain.sends.size(), 2);
+  }
+
+  static void testASecondTapLiftsARefusal() {
+    PaymentTest t = new PaymentTest().refuse("bad_stamp").answer("state", "pending").told("UNDECIDED bad_stamp");
+    t.payment.renew(t.tap);
+    t.accept().prove(PAID, 1, Level.FINAL).told("UNDECIDED bad_stamp", "PAID FINAL");
+  }
+
+  static void testANodeThatNeverHasNewsIsLeft() {
+    PaymentTest t = new PaymentTest().accept();
+    t.chain.serve = () -> new ArrayList<>(t.chain.open).stream().filter(call -> call.method.equals("kestrel_payment")).forEach(call -> call.answer("state", "pending"));
+    t.chain.run(4000, 2);
+    same(t.chain.sends.get(1).node, 1);
+  }
+
+  static void testANodeThatFreezesAfterTheReceiptIsLeft() {
+    PaymentTest t = new PaymentTest().accept().prove(PAID, 1, Level.PROVISIONAL);
+    t.chain.run(1000);
+    same(t.chain.latest().node, 1);
+    t.prove(PAID, 1, Level.LOCKED).told("PAID PROVISIONAL", "PAID LOCKED");
+    same(t.chain.sends.size(), 1);
+  }
+
+  static void testPrunedIsNoVerdict() {
+    PaymentTest t = new PaymentTest().refuse("expired");
+    t.chain.run(20_000);
+    t.chain.serve = () -> new ArrayList<>(t.chain.open).forEach(call -> call.refuse(call.method.equals("kestrel_send") ? "expired" : "pruned", 0));
+    t.chain.run(60_000);
+    t.told("UNDECIDED pruned");
+  }
+}
