@@ -97,6 +97,7 @@ Bugs have [a journal of their own](bugs/README.md).
 | [kinds-of-payment](kinds-of-payment.md) | Who signed, what is asked and what happened are kept apart. A kind's own terms travel unread, and one function moves money. |
 | [taking-the-replica-apart](taking-the-replica-apart.md) | The replica's reader became seven types, each with its own state. |
 | [freezes](freezes.md) | Freezes are acts whose version lies in the account's record. Old tills are spared the new reasons. |
+| [java-till](java-till.md) | A narrow library for Android: its own Ed25519, HTTP in place of a WebSocket, and what a frozen lane costs it. |
 | [cards](cards.md) | A stamp keeps a reader from post-dating a tap. What a till that finishes alone still loses. |
 | [passkeys](passkeys.md) | A P-256 key endorses a one-off send key, so a tap needs one prompt. What a fifth of such payers cost. |
 | [typos-in-addresses](typos-in-addresses.md) | Where the commands print checksums, and when they ask before paying. |

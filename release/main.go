@@ -1,5 +1,5 @@
-// Release builds a release of Kestrel from the repository around it: the programs, an OCI image of kestreld, deploy/, and
-// their checksums. Run it through scripts/release. docs/releases.md describes the result.
+// Release builds a release of Kestrel from the repository around it: the programs, an OCI image of kestreld, deploy/,
+// the Java library, and their checksums. Run it through scripts/release. docs/releases.md describes the result.
 package main
 
 import (
@@ -79,6 +79,12 @@ func build(source, commit, out string) (sums string, err error) {
 		return "", err
 	}
 	sums += checksum(name, archive)
+	name = "kestrel-till-" + version + ".jar"
+	jar, err := writeJar(filepath.Join(out, name), source)
+	if err != nil {
+		return "", err
+	}
+	sums += checksum(name, jar)
 	return sums, os.WriteFile(filepath.Join(out, "SHA256SUMS"), []byte(sums), 0o644)
 }
 
@@ -97,6 +103,14 @@ func writeArchive(path, folder string) ([]byte, error) {
 		return nil, err
 	}
 	return archive, os.WriteFile(path, archive, 0o644)
+}
+
+// writeJar builds the Java library into a file, and returns that file's contents.
+func writeJar(path, source string) ([]byte, error) {
+	if _, err := output(source, nil, "sdk/java/build", path); err != nil {
+		return nil, err
+	}
+	return os.ReadFile(path)
 }
 
 // settings replace those of the builder's environment that would change the programs.

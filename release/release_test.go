@@ -85,7 +85,7 @@ func TestTwoBuildsAreIdentical(t *testing.T) {
 	if os.Getenv("KESTREL_TEST_COLD") != "" {
 		t.Setenv("GOCACHE", t.TempDir())
 	}
-	source, out := copyOf(t, "go.mod go.sum LICENSE api chain client cmd deploy internal maps scenarios web"), t.TempDir()+"/dist"
+	source, out := copyOf(t, "go.mod go.sum LICENSE api chain client cmd deploy internal maps scenarios sdk/java web"), t.TempDir()+"/dist"
 	defer syscall.Umask(syscall.Umask(0o077))
 	if second := must(build(source, commit, out)); second != first {
 		t.Errorf("one build gave\n%sand another\n%s", first, second)
@@ -98,6 +98,11 @@ func TestTwoBuildsAreIdentical(t *testing.T) {
 func TestAReleaseHasTheFilesForDeploying(t *testing.T) {
 	t.Parallel()
 	shell(t, t.TempDir(), "tar -xf "+releasedFile("kestrel-deploy-*")+` && diff -r . "$DEPLOY"`, "DEPLOY="+repository+"/deploy")
+}
+
+func TestTheJavaExampleCompilesAgainstTheReleasedJar(t *testing.T) {
+	t.Parallel()
+	shell(t, t.TempDir(), `javac -d . -cp "$JAR" "$EXAMPLE"/*.java`, "JAR="+releasedFile("kestrel-till-*.jar"), "EXAMPLE="+repository+"/sdk/java/example")
 }
 
 func TestOnlyACleanCheckoutIsARelease(t *testing.T) {

@@ -1,7 +1,9 @@
 package kestrel.till;
 
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** What a till knows of its chain and its nodes, which it keeps fresh. Other threads may read only the volatile fields. */
 final class Nodes {
@@ -37,11 +39,16 @@ final class Nodes {
   volatile Sighting sighting;
   /** The latest that a node has named, without proof. */
   volatile long claimedEpoch;
+  /** The latest partial block of which it has verified a receipt. */
+  volatile long provenSeq;
+  /** Most nodes keep their latest epoch from this library. It could then send a tap, but not verify its receipt. */
+  volatile boolean refusedAsOld;
   /** What went wrong last at each node, while the till connects. */
   final String[] problems;
   private final byte[] chain;
   private final long[] lanes;
   private final boolean[] asking, learning;
+  private final Set<Integer> refusers = new HashSet<>();
   private int polls;
 
   Nodes(Loop loop, int count, byte[] chain, Ed25519 ed25519) {
@@ -149,6 +156,9 @@ final class Nodes {
     Json params = Json.object("after", network.latest().epoch, "protocol", (long) Network.PROTOCOL);
     loop.call(node, "kestrel_epochs", params, EPOCHS_TIMEOUT, checked((answer, failure) -> {
       if (failure == null) network = Epochs.follow(network, answer);
+      if (failure != null && failure.reason.equals("invalid_request")) refusers.add(node);
+      else refusers.remove(node);
+      refusedAsOld = 2 * refusers.size() > advisor.count;
       loop.after(0, then);
     }));
   }

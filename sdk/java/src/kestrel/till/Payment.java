@@ -175,12 +175,14 @@ final class Payment {
       retry.node = node;
       newsAt = loop.now();
       receipt = found;
+      nodes.provenSeq = Math.max(nodes.provenSeq, found.header.seq);
       cursor = found.level == Level.PROVISIONAL ? newCursor : null;
       showPaid();
       if (!conclude(false)) ask(null);
       return true;
     }
-    if (revoked) proceed();
+    if (revoked && answer.get("state").text("").equals("dropped")) fail(Failure.of("the send was dropped"));
+    else if (revoked) proceed();
     return revoked;
   }
 
@@ -261,7 +263,8 @@ final class Payment {
   }
 
   private void tellUndecided(String reason) {
-    if (toldReasons.add(reason) && receipt == null && !reason.equals("expired")) tell(TapEvent.Kind.UNDECIDED, null, reason);
+    boolean news = receipt == null ? !reason.equals("expired") : reason.equals("chain_ended"); // A successor may not keep the receipt.
+    if (toldReasons.add(reason) && news) tell(TapEvent.Kind.UNDECIDED, null, reason);
   }
 
   private void tell(TapEvent.Kind kind, Level level, String reason) {

@@ -169,12 +169,12 @@ public final class Till implements Closeable {
 
   /** A till that has just connected may still be verifying the switch to version 5. */
   private void checkVersion() throws TapException {
+    if (nodes.network.isOutdated() || nodes.refusedAsOld) throw new TapException(Reason.VERSION, "the chain needs a newer library", null);
     for (long began = loop.now(); nodes.network.latest().protocol < Network.PROTOCOL; nap()) {
       if (nodes.claimedEpoch <= nodes.network.latest().epoch || loop.now() - began > CONNECT_TIMEOUT) {
         throw new TapException(Reason.VERSION, "the chain runs version " + nodes.network.latest().protocol + " of the protocol, which takes no cards", null);
       }
     }
-    if (nodes.network.isOutdated()) throw new TapException(Reason.VERSION, "the chain needs a newer library", null);
   }
 
   private static void nap() throws TapException {
@@ -203,7 +203,8 @@ public final class Till implements Closeable {
   /** A node's word will do, and so will its silence, since a wrong fence only gets the tap declined as overtaken. */
   private long readFence(byte[] key) {
     BlockingQueue<Long> fence = new ArrayBlockingQueue<>(1);
-    Json params = Json.object("keys", Collections.singletonList(new Json(Bytes.hex(key))), "level", Level.PROVISIONAL.wireName());
+    Json params = Json.object("keys", Collections.singletonList(new Json(Bytes.hex(key))), "level", Level.PROVISIONAL.wireName(),
+        "not_before", nodes.provenSeq);
     Loop.Reply reply = Nodes.checked((answer, failure) -> {
       if (failure != null && !failure.saysNever()) return;
       List<Json> records = failure == null ? answer.get("records").list() : Collections.<Json>emptyList();

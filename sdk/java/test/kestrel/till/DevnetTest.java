@@ -30,8 +30,15 @@ final class DevnetTest {
     day.followsNewValidatorsAndPaysPastADeadOne();
     day.till.close();
     same(day.store.load().keySet(), Set.of());
-    // Each sale was paid once.
-    same(Json.parse(day.net.kestrel("balance", day.net.shop, "--json")).get("balance").text(), "9500000");
+    day.hasBeenPaidOnceForEachSale(9_500_000);
+  }
+
+  private void hasBeenPaidOnceForEachSale(long total) throws Exception {
+    long balance = 0;
+    for (int tries = 0; balance < total && tries < 600; tries++, Thread.sleep(100)) { // The node that answers may be behind.
+      balance = Json.parse(net.kestrel("balance", net.shop, "--json")).get("balance").amount().longValue();
+    }
+    same(balance, total);
   }
 
   private Till open(Transport transport) throws IOException {
@@ -39,7 +46,13 @@ final class DevnetTest {
   }
 
   private Request request(long amount) throws TapException {
-    return till.newRequest(net.shop, amount, "caf\u00e9 & \"tea\"", 600);
+    for (int tries = 0; ; tries++) {
+      try {
+        return till.newRequest(net.shop, amount, "caf\u00e9 & \"tea\"", 600);
+      } catch (TapException e) { // On a busy machine a new till may find no current node at first.
+        if (e.reason != TapException.Reason.OFFLINE || tries == 30) throw e;
+      }
+    }
   }
 
   private String settle(Tap tap) throws InterruptedException {
@@ -63,10 +76,14 @@ final class DevnetTest {
   private void takesATapAgainAfterADecline() throws Exception {
     String own = net.newKey("empty.key", "--p256").get("address").text();
     Card card = new SimulatedCard(net.folder.resolve("empty.key"), own);
-    Request brief = till.newRequest(net.shop, 1_000_000, "brief", 59), lasting = request(1_000_000);
+    Request lasting = request(1_000_000), brief = till.newRequest(net.shop, 1_000_000, "brief", 59);
     for (Request request : List.of(brief, brief, lasting)) same(settle(till.take(card, request)), "DECLINED insufficient_funds");
     net.kestrel("pay", "--key", "net/keys/account-1.key", "--to", "empty.key", "--amount", "5");
-    for (Request request : List.of(brief, lasting)) same(settle(till.take(card, request)), "PAID FINAL"); // Each must name its fence.
+    for (Request request : List.of(brief, lasting)) { // Each must name its fence, for which a till waits only so long.
+      String end = "DECLINED overtaken";
+      for (int taps = 0; taps < 3 && end.equals("DECLINED overtaken"); taps++) end = settle(till.take(card, request));
+      same(end, "PAID FINAL");
+    }
     same(settle(till.take(net.card(), lasting)), "DECLINED already_paid");
   }
 

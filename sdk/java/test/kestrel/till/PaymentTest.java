@@ -119,6 +119,22 @@ final class PaymentTest {
     same(t.chain.sends.size(), 1);
   }
 
+  static void testTheEndOfTheChainPutsAReceiptInDoubt() {
+    PaymentTest t = new PaymentTest().accept().prove(PAID, 1, Level.LOCKED).refuse("chain_ended").refuse("chain_ended").told("PAID LOCKED");
+    t.refuse("chain_ended").told("PAID LOCKED", "UNDECIDED chain_ended");
+  }
+
+  static void testItTakesMostNodesToCallTheLibraryTooOld() {
+    FakeChain chain = new FakeChain(3);
+    for (int node = 0; node < 2; node++) {
+      holds(!chain.nodes.refusedAsOld, "too soon");
+      chain.nodes.learnEpochs(node, () -> {});
+      chain.latest().refuse("invalid_request", 0);
+      chain.run(0);
+    }
+    holds(chain.nodes.refusedAsOld, "it would take taps that it cannot verify");
+  }
+
   static void testPrunedIsNoVerdict() {
     PaymentTest t = new PaymentTest().refuse("expired");
     t.chain.run(20_000);

@@ -104,9 +104,12 @@ final class VectorsTest {
   static void testFences() {
     for (Json c : V5.get("fences").list()) {
       Json r = c.get("request");
+      if (!r.exists()) continue; // It is a capture's or a release's.
+      StringBuilder parts = new StringBuilder();
+      for (Json part : r.get("parts").list()) parts.append("&part=" + part.get("payee").text() + ":" + part.get("amount").text());
       boolean options = r.get("since").exists() || r.get("open").flag() || r.get("expiry").number() == Bytes.MAX_U32;
       Request request = Request.parse("kestrel:" + r.get("payee").text() + (r.get("nonce").exists() ? "?v=3&" : options ? "?v=2&" : "?")
-          + "amount=" + r.get("amount").text() + (r.get("open").flag() ? "&open=1" : "") + "&reference=" + r.get("reference").text().replace(" ", "%20")
+          + "amount=" + r.get("amount").text() + (r.get("open").flag() ? "&open=1" : "") + parts + "&reference=" + r.get("reference").text().replace(" ", "%20")
           + (r.get("since").exists() ? "&since=" + r.get("since") : "") + "&expiry=" + r.get("expiry") + "&salt=" + r.get("salt").text()
           + (r.get("nonce").exists() ? "&nonce=" + r.get("nonce").text() : "") + "&chain=" + r.get("chain_id").text());
       same(attempt(request, c).id, c.get("id"));
