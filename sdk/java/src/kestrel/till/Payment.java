@@ -41,6 +41,7 @@ final class Payment {
     this.listener = listener;
     loop = nodes.loop;
     purchase = tap.purchase;
+    if (tap.denied) toldReasons.add(refusal = "denied");
     retry = new RetryPolicy(loop, nodes.advisor);
   }
 
@@ -268,6 +269,6 @@ final class Payment {
   }
 
   private void tell(TapEvent.Kind kind, Level level, String reason) {
-    listener.on(new TapEvent(kind, tap.id(), tap, level, reason));
+    listener.on(new TapEvent(kind, tap.id(), tap, level, reason, kind == TapEvent.Kind.UNDECIDED && reason.equals(refusal)));
   }
 }

@@ -10,6 +10,8 @@ public final class Tap {
   private static final int CARD_KEY = 8, FOR_ANOTHER_ACCOUNT = 128;
 
   final Purchase purchase;
+  /** It was saved as one that nodes have refused, and that the shop was told of. It is never sent again. */
+  boolean denied;
   private final byte[] card, stamp, signature, sendSeed, sendKey;
 
   Tap(Purchase purchase, byte[] card, byte[] stamp, byte[] signature, byte[] sendSeed, byte[] sendKey) {
@@ -27,12 +29,15 @@ public final class Tap {
   static Tap restore(byte[] text, Ed25519 ed25519) {
     Json saved = Json.parse(Bytes.text(text));
     byte[] seed = saved.get("send_seed").bytes(32);
-    return new Tap(Purchase.restore(saved.get("purchase")), saved.get("card").bytes(65), saved.get("stamp").bytes(16),
+    Tap tap = new Tap(Purchase.restore(saved.get("purchase")), saved.get("card").bytes(65), saved.get("stamp").bytes(16),
         saved.get("signature").bytes(64), seed, ed25519.publicKey(seed));
+    tap.denied = saved.get("denied").flag();
+    return tap;
   }
 
-  byte[] save() {
-    Json saved = Json.object("purchase", purchase.save(), "card", card, "stamp", stamp, "signature", signature, "send_seed", sendSeed);
+  byte[] save(boolean asDenied) {
+    Json saved = Json.object("purchase", purchase.save(), "card", card, "stamp", stamp, "signature", signature, "send_seed", sendSeed,
+        "denied", asDenied ? true : null);
     return Bytes.utf8(saved.toString());
   }
 

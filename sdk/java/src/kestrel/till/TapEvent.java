@@ -23,8 +23,11 @@ public final class TapEvent {
   public final Level level;
   /** Why it is DECLINED or UNDECIDED, such as insufficient_funds or over_budget. Otherwise null. */
   public final String reason;
+  /** The till sends the tap no more. */
+  final boolean denial;
 
-  TapEvent(Kind kind, String id, Tap tap, Level level, String reason) {
+  TapEvent(Kind kind, String id, Tap tap, Level level, String reason, boolean denial) {
+    this.denial = denial;
     this.kind = kind;
     this.id = id;
     this.tap = tap;

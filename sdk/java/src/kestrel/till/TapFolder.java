@@ -23,7 +23,7 @@ public final class TapFolder implements TapStore {
     File file = new File(folder, id + SUFFIX), draft = File.createTempFile("tap", ".new", folder);
     try {
       appendAndSync(draft, tap);
-      if (!draft.renameTo(file) && !file.exists()) throw new IOException("cannot make " + file);
+      if (!draft.renameTo(file)) throw new IOException("cannot make " + file);
     } finally {
       draft.delete();
     }

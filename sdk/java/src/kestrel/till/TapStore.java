@@ -5,7 +5,7 @@ import java.util.Map;
 
 /** Keeps a till's taps until they are settled. It must be safe for concurrent use. */
 public interface TapStore {
-  /** Returns once the tap would survive a loss of power. If the id is there already, either tap will do. */
+  /** Returns once the tap would survive a loss of power. It replaces a tap with the same id, all at once. */
   void save(String id, byte[] tap) throws IOException;
 
   void delete(String id) throws IOException;

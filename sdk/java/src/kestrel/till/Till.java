@@ -38,7 +38,7 @@ public final class Till implements Closeable {
 
   private final ThreadLoop loop;
   private final Nodes nodes;
-  private final TapStore store;
+  private final SavedTaps saved;
   private final Listener listener;
   private final ThreadPoolExecutor events =
       new ThreadPoolExecutor(1, 1, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<Runnable>(), ThreadLoop.DAEMONS, new ThreadPoolExecutor.DiscardPolicy());
@@ -75,7 +75,7 @@ public final class Till implements Closeable {
 
   private Till(ThreadLoop loop, int count, byte[] chain, TapStore store, Listener listener, Ed25519 ed25519) {
     this.loop = loop;
-    this.store = store;
+    saved = new SavedTaps(store);
     this.listener = listener;
     nodes = new Nodes(loop, count, chain, ed25519);
   }
@@ -94,14 +94,14 @@ public final class Till implements Closeable {
     throw new IOException("no node serves the chain. In the order of their URLs: " + Arrays.toString(nodes.problems));
   }
 
-  private void resume(String id, byte[] saved) {
+  private void resume(String id, byte[] text) {
     try {
-      Tap tap = Tap.restore(saved, nodes.ed25519);
+      Tap tap = Tap.restore(text, nodes.ed25519);
       Check.that(tap.id().equals(id), "it is saved under another id");
       Check.that(Arrays.equals(tap.purchase.chain, nodes.network.chain), "it is for another chain");
       pay(tap);
     } catch (IllegalArgumentException e) {
-      deliver(new TapEvent(TapEvent.Kind.UNDECIDED, id, null, null, "the saved tap cannot be used: " + e.getMessage()));
+      deliver(new TapEvent(TapEvent.Kind.UNDECIDED, id, null, null, "the saved tap cannot be used: " + e.getMessage(), false));
     }
   }
 
@@ -144,7 +144,7 @@ public final class Till implements Closeable {
       throw new TapException(Reason.CARD, "the card has not signed", e);
     }
     try {
-      store.save(tap.id(), tap.save());
+      saved.add(tap);
     } catch (IOException e) {
       throw new TapException(Reason.STORE, "the tap could not be saved", e);
     }
@@ -245,12 +245,9 @@ public final class Till implements Closeable {
 
   private void deliver(TapEvent event) {
     events.execute(() -> {
+      if (event.denial && !saved.markDenied(event.tap)) return;
       listener.on(event);
-      try {
-        if (event.isSettled()) store.delete(event.id);
-      } catch (IOException e) {
-        // It stays saved, so its last event comes again.
-      }
+      if (event.isSettled()) saved.forget(event.id);
     });
   }
 

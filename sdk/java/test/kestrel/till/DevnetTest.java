@@ -26,6 +26,7 @@ final class DevnetTest {
     day.takesATapAgainAfterADecline();
     day.takesNothingFromABadCardOrRequest();
     day.finishesSavedTapsAfterARestart();
+    day.neverSendsADeniedTapAgain();
     day.paysPastAFrozenLane();
     day.followsNewValidatorsAndPaysPastADeadOne();
     day.till.close();
@@ -122,7 +123,7 @@ final class DevnetTest {
     CardReader reader = new CardReader(net.card());
     Purchase late = request.attempt(reader.account, BigInteger.ZERO, 1, 0, request.since, null);
     Tap dead = reader.sign(late, new byte[16], new byte[32], Ed25519.PORTABLE);
-    store.save(dead.id(), dead.save());
+    store.save(dead.id(), dead.save(false));
     String damaged = "0x" + "00".repeat(32);
     store.save(damaged, Bytes.utf8("{"));
     till = open(new HttpTransport(null));
@@ -130,6 +131,18 @@ final class DevnetTest {
     holds(unreadable.id.equals(damaged) && unreadable.kind == TapEvent.Kind.UNDECIDED && store.load().containsKey(damaged), unreadable);
     store.delete(damaged);
     same(settle(dead), "EXPIRED");
+  }
+
+  private void neverSendsADeniedTapAgain() throws Exception {
+    Tap tap = till.take(net.card(), request(51_000_000));
+    same(Devnet.next(events).toString(), "UNDECIDED over_payment_limit");
+    till.close();
+    FakeChain later = new FakeChain(3);
+    later.buy(Tap.restore(store.load().get(tap.id()), Ed25519.PORTABLE), true);
+    later.run(5000);
+    holds(later.sends.isEmpty() && !later.open.isEmpty(), "it must only ask");
+    store.delete(tap.id()); // Its expiry would take a minute.
+    till = open(new HttpTransport(null));
   }
 
   private void paysPastAFrozenLane() throws Exception {

@@ -3,6 +3,7 @@ package kestrel.till;
 import static kestrel.till.Tests.holds;
 import static kestrel.till.Tests.same;
 
+import java.io.File;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -102,6 +103,18 @@ final class PaymentTest {
     PaymentTest t = new PaymentTest().refuse("bad_stamp").answer("state", "pending").told("UNDECIDED bad_stamp");
     t.payment.renew(t.tap);
     t.accept().prove(PAID, 1, Level.FINAL).told("UNDECIDED bad_stamp", "PAID FINAL");
+  }
+
+  static void testADenialIsMarkedOnlyOnTheLatestTap() throws Exception {
+    TapFolder store = new TapFolder(new File(System.getProperty("work"), "marks"));
+    SavedTaps saved = new SavedTaps(store);
+    Tap first = FakeChain.tap(0), second = FakeChain.tap(0);
+    holds(!saved.markDenied(first), "a denial was told although the store has failed"); // The folder is not there yet.
+    store.load();
+    saved.add(first);
+    holds(saved.markDenied(first) && Tap.restore(store.load().get(first.id()), Ed25519.PORTABLE).denied, "no mark");
+    saved.add(second);
+    holds(!saved.markDenied(first) && !Tap.restore(store.load().get(first.id()), Ed25519.PORTABLE).denied, "the second tap is marked");
   }
 
   static void testANodeThatNeverHasNewsIsLeft() {
