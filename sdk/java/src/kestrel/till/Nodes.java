@@ -7,7 +7,7 @@ import java.util.Set;
 
 /** What a till knows of its chain and its nodes, which it keeps fresh. Other threads may read only the volatile fields. */
 final class Nodes {
-  private static final long POLL = 2000, HEAD_START = 100, EPOCHS_TIMEOUT = 10_000;
+  private static final long POLL = 2000, HEAD_START = 100, LEAST_SILENCE = 50, EPOCHS_TIMEOUT = 10_000;
 
   /** A current node's word on the chain's time, and the stamp of its locked partial block. */
   final class Sighting {
@@ -47,6 +47,8 @@ final class Nodes {
   final String[] problems;
   private final byte[] chain;
   private final long[] lanes;
+  /** How long each node's latest status took, and how many it has given. */
+  private final long[] roundTrips, statuses;
   private final boolean[] asking, learning;
   private final Set<Integer> refusers = new HashSet<>();
   private int polls;
@@ -60,6 +62,8 @@ final class Nodes {
     Arrays.fill(problems, "it did not answer");
     asking = new boolean[count];
     learning = new boolean[count];
+    roundTrips = new long[count];
+    statuses = new long[count];
     lanes = new long[count];
     for (int node = 0; node < count; node++) lanes[node] = node;
   }
@@ -118,23 +122,37 @@ final class Nodes {
     });
   }
 
-  private void askStatus(int node) {
+  /** Asks a node for its status beside a send. A lane may take its time to accept, but a node that answers neither has probably frozen. */
+  void ifSilent(int node, Runnable then) {
+    long heard = statuses[node];
+    if (heard == 0) return;
+    askStatus(node);
+    loop.after(silenceLimit(node), () -> {
+      if (statuses[node] == heard) then.run();
+    });
+  }
+
+  private long silenceLimit(int node) {
+    return statuses[node] == 0 ? advisor.acceptance.limit() : LEAST_SILENCE + 2 * roundTrips[node];
+  }
+
+  void askStatus(int node) {
     if (asking[node]) return;
     asking[node] = true;
-    long askedAt = loop.now();
-    boolean[] answered = {false};
-    loop.after(advisor.acceptance.limit(), () -> {
-      if (!answered[0]) advisor.setUnanswered(node, true);
+    long askedAt = loop.now(), heard = statuses[node];
+    loop.after(silenceLimit(node), () -> {
+      if (statuses[node] == heard) advisor.setUnanswered(node, true);
     });
     loop.call(node, "kestrel_status", Json.object(), 2 * Advisor.PATIENCE, checked((status, failure) -> {
       asking[node] = false;
-      answered[0] = true;
       advisor.setUnanswered(node, failure != null || status.get("as_of").get("stale").flag());
       if (failure == null) noteStatus(node, status, loop.now() - askedAt);
     }));
   }
 
   private void noteStatus(int node, Json status, long roundTrip) {
+    statuses[node]++;
+    roundTrips[node] = roundTrip;
     lanes[node] = status.get("lane").number(lanes[node]);
     noteSlowness(node, status);
     claimedEpoch = Math.max(claimedEpoch, status.get("epoch").number(0));

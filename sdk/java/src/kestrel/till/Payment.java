@@ -71,9 +71,11 @@ final class Payment {
       if (failure != null) refused(failure);
       else accepted(answer, send);
     }));
-    loop.after(retry.hedgeAfter(false), () -> {
+    Runnable hedge = () -> {
       if (step == mine && retry.hedge(false)) send();
-    });
+    };
+    loop.after(retry.hedgeAfter(false), hedge);
+    if (nodes.advisor.count > 1) nodes.ifSilent(node, hedge);
   }
 
   private void accepted(Json answer, int send) {

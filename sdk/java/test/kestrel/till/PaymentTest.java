@@ -117,6 +117,21 @@ final class PaymentTest {
     holds(!saved.markDenied(first) && !Tap.restore(store.load().get(first.id()), Ed25519.PORTABLE).denied, "the second tap is marked");
   }
 
+  static void testOnlyANodeThatAnswersNothingIsLeftEarly() {
+    Object[] status = {"slot", 3_600_000_000L, "locked", Tests.V5.get("cards").get("locked")};
+    for (boolean frozen : new boolean[] {true, false}) {
+      FakeChain chain = new FakeChain(3);
+      chain.nodes.askStatus(0);
+      chain.run(10);
+      chain.latest().answer(status);
+      chain.run(0);
+      chain.buy(FakeChain.tap(0), true);
+      if (!frozen) chain.latest().answer(status);
+      chain.run(1000, 2);
+      same(chain.sends.get(1).at - chain.sends.get(0).at, frozen ? 70L : 260L);
+    }
+  }
+
   static void testANodeThatNeverHasNewsIsLeft() {
     PaymentTest t = new PaymentTest().accept();
     t.chain.serve = () -> new ArrayList<>(t.chain.open).stream().filter(call -> call.method.equals("kestrel_payment")).forEach(call -> call.answer("state", "pending"));
