@@ -12,7 +12,7 @@ final class Latency {
   private final Devnet net = new Devnet();
   private final BlockingQueue<TapEvent> events = new LinkedBlockingQueue<>();
   private final Random random = new Random();
-  private final long first = net.pid(0);
+  private long first;
   private long signedAt;
 
   private Latency() throws Exception {}
@@ -20,25 +20,28 @@ final class Latency {
   public static void main(String[] args) throws Exception {
     Latency run = new Latency();
     List<Long> well = new ArrayList<>(), frozen = new ArrayList<>(), fresh = new ArrayList<>();
-    for (int round = 0; round < 12; round++) {
-      try (Till till = run.open()) {
+    for (int round = 0; round <= 20; round++) { // A validator that has lately frozen may not propose, so these take turns.
+      try (Till till = run.open(round % 5)) {
         if (round == 0) System.out.println("the program's first tap: " + run.tap(till, false));
         else fresh.add(run.tap(till, true));
       }
     }
-    try (Till till = run.open()) {
+    try (Till till = run.open(0)) {
       for (int round = 0; round < 20; round++) {
         for (int i = 0; i < 4; i++) well.add(run.tap(till, false));
         frozen.add(run.tap(till, true));
       }
     }
     for (List<Long> times : List.of(well, frozen, fresh)) Collections.sort(times);
-    System.out.println("all is well: " + well + "\nthe first node has just frozen: " + frozen + "\nthe same, at a till's first tap: " + fresh);
+    System.out.println("all is well: " + well + "\nthe first node has just frozen: " + frozen + "\nthe same at a till's first tap, for each validator in turn: " + fresh);
     System.exit(0);
   }
 
-  private Till open() throws Exception {
-    return Till.open(net.chain, net.urls, net.store("till"), events::add);
+  private Till open(int nearest) throws Exception {
+    List<String> urls = new ArrayList<>(net.urls);
+    Collections.rotate(urls, -nearest);
+    first = net.pid(nearest);
+    return Till.open(net.chain, urls, net.store("till"), events::add);
   }
 
   private long tap(Till till, boolean freeze) throws Exception {
