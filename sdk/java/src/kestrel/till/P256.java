@@ -10,6 +10,8 @@ import java.util.Arrays;
 /** A card's signatures, which the protocol writes as r and a low s. */
 final class P256 {
   private static final BigInteger ORDER = new BigInteger("ffffffff00000000ffffffffffffffffbce6faada7179e84f3b9cac2fc632551", 16);
+  private static final byte[] GENERATOR = Bytes.unhex(
+      "0x046b17d1f2e12c4247f8bce6e563a440f277037d812deb33a0f4a13945d898c2964fe342e2fe1a7f9b8ee7eb4a7c0f9e162bce33576b315ececbb6406837bf51f5");
   private static final byte[] X509_PREFIX = Bytes.unhex("0x3059301306072a8648ce3d020106082a8648ce3d030107034200");
 
   private P256() {}
@@ -36,6 +38,12 @@ final class P256 {
     } catch (GeneralSecurityException | RuntimeException e) { // Providers differ in what they throw for a key that is off the curve.
       return false;
     }
+  }
+
+  /** Loads the platform's provider, which would otherwise come between the first card's signature and its saving. */
+  static void warmUp() {
+    byte[] one = Bytes.unsigned(BigInteger.ONE, 32);
+    verify(GENERATOR, one, Bytes.join(one, one));
   }
 
   private static byte[] der(BigInteger r, BigInteger s) {

@@ -13,6 +13,8 @@ import java.util.Arrays;
 final class Purchase {
   static final int SALE = 1, HOLD = 2;
   private static final int HAS_DETAILS = 127;
+  /** Follows the salt of a saved purchase that has details, so that a program which knows no details refuses it. */
+  private static final String DETAILS_MARK = "/v2";
 
   final byte[] chain, payer, payee, salt, details, terms, id;
   final BigInteger amount;
@@ -54,7 +56,7 @@ final class Purchase {
     Json details = saved.get("details");
     Purchase purchase = new Purchase(
         saved.get("chain_id").hash(), saved.get("payer").bytes(20), saved.get("payee").bytes(20), saved.get("amount").amount(),
-        saved.get("reference").text(), saved.get("expiry").number(), saved.get("salt").bytes(8),
+        saved.get("reference").text(), saved.get("expiry").number(), Bytes.unhex(saved.get("salt").text().replaceFirst(DETAILS_MARK + "$", ""), 8),
         details.exists() ? details.get("raw").bytes() : Bytes.NONE);
     Check.that(Arrays.equals(purchase.id, saved.get("purchase_id").hash()), "the saved purchase has been altered");
     return purchase;
@@ -63,6 +65,6 @@ final class Purchase {
   Json save() {
     Json kind = details.length == 0 ? null : Json.object("kind", details[0] == HOLD ? "hold" : "sale", "raw", details);
     return Json.object("chain_id", chain, "payer", payer, "payee", payee, "amount", amount.toString(), "reference", reference,
-        "expiry", expiry, "salt", salt, "details", kind, "purchase_id", id);
+        "expiry", expiry, "salt", Bytes.hex(salt) + (kind == null ? "" : DETAILS_MARK), "details", kind, "purchase_id", id);
   }
 }

@@ -83,6 +83,7 @@ public final class Till implements Closeable {
   private void connect() throws IOException {
     CountDownLatch connected = new CountDownLatch(1);
     loop.after(0, () -> nodes.connect(connected::countDown));
+    P256.warmUp();
     try {
       if (connected.await(CONNECT_TIMEOUT, TimeUnit.MILLISECONDS)) return;
     } catch (InterruptedException e) {

@@ -116,9 +116,13 @@ final class DevnetTest {
     Tap tap = till.take(net.card(), request);
     till.close();
     same(store.load().keySet(), Set.of(tap.id()));
+    byte[] saved = store.load().get(tap.id());
     till = open(new HttpTransport(null));
     same(settle(tap), "PAID FINAL");
     till.close();
+    store.save(tap.id(), saved);
+    String byGo = net.kestrel("tap", "--taps", "till", "--json");
+    holds(byGo.contains(tap.id()) && store.load().isEmpty(), byGo);
 
     CardReader reader = new CardReader(net.card());
     Purchase late = request.attempt(reader.account, BigInteger.ZERO, 1, 0, request.since, null);
