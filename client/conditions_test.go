@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -172,6 +173,7 @@ func (m *market) deal() {
 func (m *market) suffer(befalls condition) {
 	switch befalls {
 	case unsealed:
+		time.Sleep(5 * time.Second) // until a root that covers the expired purchase is sealed
 		m.paused.Store(true)
 	case pruned, privateOld:
 		m.BetweenSteps(func() { m.Ahead += time.Hour })
@@ -267,7 +269,7 @@ func (c *call) wantIn(befalls condition, level chain.Level) string {
 		return "pruned"
 	case (befalls == private || befalls == privateOld) && c.traits == needsStateProof|takesNoLevel:
 		return "forbidden"
-	case befalls == unsealed && level == chain.Sealed && (c.traits&ofThePast == 0 || c.want == "expired"): // The nodes have kept no root that is sealed.
+	case befalls == unsealed && level == chain.Sealed && (c.traits&ofThePast == 0 || strings.HasSuffix(c.name, "an unpaid request")): // The nodes have kept no sealed root that covers it.
 		return "not sealed"
 	}
 	return c.want

@@ -256,3 +256,25 @@ func TestAPrivateNodeProvesAbsenceToAStranger(t *testing.T) {
 		m.audit(m.node, always, never)
 	})
 }
+
+// A caller who wants the level sealed waits for the proof's header, so a later one than need be would outlast a pause in the sealing.
+func TestACheckpointThatIsNotSealedDoesNotPutOffAProofOfAbsence(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		m := newMarket(t, chain.LatestProtocol, unlimited)
+		m.trade(3)
+		unsent := m.ID(m.Purchase(0, 1, 1))
+		m.outwait()
+		m.trade(3)
+		sealable := m.node.Head().Header.Seq
+		m.trade(12)
+		node := m.Serve(m.NewNode(replica.Options{CheckpointEvery: 2}), unlimited)
+		node.Follow(m.node.Node)
+		synctest.Wait()
+		var answer api.Absence
+		must(t, m.dial(node).Call(t.Context(), api.MethodAbsence, api.AbsenceParams{ID: unsent}, &answer))
+		must(t, answer.Proof.VerifyPurchase(node.Network(), unsent))
+		if seq := answer.Proof.Headers[0].Seq; seq > sealable {
+			t.Errorf("the proof rests on seq %d, although %d would do", seq, sealable)
+		}
+	})
+}

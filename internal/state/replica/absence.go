@@ -98,18 +98,28 @@ func (as *Absences) noteRoot(l *ledger.Ledger, state chain.State, block *rootedB
 	as.recent = append(as.recent[max(len(as.recent)-keptRoots+1, 0):], recentRoot{through, pending.Result})
 }
 
-// earliestRoot returns the first that covers an expiry, of the latest checkpoint's and the recent ones, or nil.
-// So it needs no hashing, and serves while the chain is halted or its sealing has paused.
+// earliestRoot returns one that covers an expiry, or nil: the latest checkpoint's, or else the first of the recent ones.
+// So it needs no hashing, and serves while the chain is halted. A checkpoint that is not sealed yields to an earlier root, which may be.
 func (as *Absences) earliestRoot(expiry chain.Expiry) anchoredRoot {
-	if saved := as.replica.Snapshots.latest(); saved != nil && saved.closing().Slot.ClosedThrough() >= expiry {
+	var recent recentRoot
+	as.mu.Lock()
+	if i := slices.IndexFunc(as.recent, func(r recentRoot) bool { return r.through >= expiry }); i >= 0 {
+		recent = as.recent[i]
+	}
+	as.mu.Unlock()
+	saved := as.replica.Snapshots.latest()
+	if saved == nil || saved.closing().Slot.ClosedThrough() < expiry {
+		return recent.result
+	}
+	if recent.result == nil || recent.through >= saved.closing().Slot.ClosedThrough() || as.replica.Seals().Block() > saved.closing().Block {
 		return saved.rootOfAbsence
 	}
-	as.mu.Lock()
-	defer as.mu.Unlock()
-	if i := slices.IndexFunc(as.recent, func(r recentRoot) bool { return r.through >= expiry }); i >= 0 {
-		return as.recent[i].result
+	return func() (api.Absence, bool, error) {
+		if answer, done, _ := recent.result(); done { // Its headers may have been pruned.
+			return answer, true, nil
+		}
+		return saved.rootOfAbsence()
 	}
-	return nil
 }
 
 func (s *savedSnapshot) rootOfAbsence() (api.Absence, bool, error) {
