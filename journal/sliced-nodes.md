@@ -34,12 +34,51 @@ A hub of 250 homes took 183 to 191 bytes for each receipt, from one parent. A fi
     kestrel bench --validators 4 --readers 4 --sliced 1000 --accounts 1000000 --rate 100000 --duration 10s --mix retail --clients shipped --seed 7402
 
 **One machine cannot say what 1,000 nodes add at 100,000 a second.** Without them that load kept 32 cores 76% busy, and the p99 of 'paid' was 202, 422 and 661 ms. With them and the hub, the machine was full, and it was 2.8, 3.9 and 5.2 s, at sliced and full nodes alike.
-The slowest of those runs broke promises 14 times, and the report of which was not kept. A run that was starved on one core showed only late verdicts and validators' refusals.
+The slowest of those runs broke promises 14 times, and the report of which was not kept. Three more runs had 270, 0 and 85 violations. In the first and last the host stole a quarter of the time.
+All were late verdicts but two, which were [wrong answers](#what-failed).
 
-**4,000 nodes did not start on 32 cores:** 30 s after their homes were set up, some still served no shop. With its parents' and its shop's share, a node of a crowd took 8 ms a second on the shared machine, which makes 33 cores.
+## Crowds
+
+These are from 32 cores, with no stolen time to speak of, and the nodes shared no work. The scenario kills the proposer after partial block 3, then kills a parent, and then has one lie.
+
+    kestrel bench --validators 4 --readers 8 --sliced 1000 --accounts 200000 --rate 10000 --duration 10s --mix retail --clients shipped --seed 8417
+    kestrel bench --scenario scenarios/sliced-crowd.json --clients shipped --seed 8417
+
+| sliced nodes | machine busy | p50 of 'paid' | p99 | worst second | one node's cores, MiB and Mbit/s |
+|---|---|---|---|---|---|
+| none: shops at full nodes | 12% | 78 | 129 | 136 | |
+| 1,000, two runs | 41%; 44% | 100; 103 | 195; 173 | 279; 183 | 0.013 to 0.015, 73, 0.25 |
+| 2,000, with the faults | 67% | 116 | 390 | 586 | 0.015, 73, 0.18 |
+
+No run broke a promise. Among 2,000, the purchases that each fault caught had a p99 of 198, 185 and 192 ms, and the first node caught the lie. Nothing was revoked, so that run did not try a rollback.
+Each run's worst second was its first, for a reason that was not traced. With 2,000 no other second passed 229 ms, over all shops.
+
+**1,000 nodes add 44 and 66 ms, against an aim of 25.** The likely cause is that all get each partial block at the same moment, and 125 queue for two processors. Only separate machines can tell that from the parents' share.
+
+**4,000 nodes have no result.** With four parents they filled 91% of the machine before any load, and some served no shop after 30 s. A process of 125 took 0.65 cores, each parent 1.3, and the load's shops 3.5.
+With eight parents and shared checks of signatures, they started and went through the scenario. That run was stopped by its time limit of 100 s while its history was being checked, so neither its waits nor its promises are known.
+
+### Where a node's time goes
+
+A node of a crowd took 5.8 ms a second, under four validators and almost without receipts, on a busy shared machine. The prototype took 5.
+
+| certificates | headers' signatures | seals | sockets | subscriptions | slices' proofs |
+|---|---|---|---|---|---|
+| 27% | 15% | 7% | 15% | 9% | 6% |
+
+A node in its own process takes over twice that, which was not profiled. An idle `kestreld sliced` took 0.014 cores and 62 MiB, of which 10 are its own. The benchmarks run the larger `kestrel`.
+
+| idea | outcome |
+|---|---|
+| Check signatures once for both parents, and a certificate's in one batch | It was already so. |
+| Check a proof once if both parents send the same bytes | Built. It can save at most half of the 6%, and was not measured by itself. |
+| Check several certificates together, or skip some | Not built: it would delay locks. |
+| Let the nodes of one process share their checks of headers and certificates | Built for benchmarks of over 2,000, whose report says so. It gains a real node nothing. |
 
 ## What failed
 
+- A node passed on, as current, an answer from up to 30 partial blocks before its own final one. It has its blocks from the quicker parent and may ask the slower, so on a full machine it went back on what it had shown 14 ms before.
+  Now a parent must reach that block before it reads the state, and any older answer is marked stale.
 - A node refused a subscription at once if the partial block after its cursor lacked the account. The new home's node judged that by its own chain, which might not have the move yet, or had revoked it. Both nodes then said `pruned`, and the
   subscription ended for good: on real processes, in three of three clients whose move was rolled back. A node now judges only a cursor on its own chain, and clients forget a refusal when their cursor moves on.
 - Sends were passed up with `proof`, which counts as 50 calls. Under the limits of `deploy/`, a node could have sent 100 payments a second. Only a send that waits now asks for one.
