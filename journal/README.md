@@ -34,7 +34,7 @@ Bugs have [a journal of their own](bugs/README.md).
 | [bursts](bursts.md) | Probes find a link's speed before a burst comes, and only evidence lowers it. |
 | [cost-of-a-send](cost-of-a-send.md) | What a send costs its lane, a read node and the Go client, and the constants that capped one lane. |
 | [shedding-an-overload](shedding-an-overload.md) | Refused wallets wait longer, new purchases go first, and a backlogged validator does not take over. |
-| [mending-the-brakes](mending-the-brakes.md) | Crowds after a halt or a rush are spread and paced. Longer routes, slow syncs, small MTUs and floods of questions get fewer payments refused. |
+| [mending-the-brakes](mending-the-brakes.md) | Crowds after a halt or a rush are spread and paced. Small MTUs and floods of questions get fewer payments refused. For longer routes and slow syncs that is unproven. |
 | [after-a-rush](after-a-rush.md) | New purchases are held, not refused, beside a returning crowd. Pacing that crowd cost too many purchases, and the shops' backlog was the load's. |
 | [one-copy-per-region](one-copy-per-region.md) | Every lane that is not quiet sends through a relay in each distant region. |
 | [short-queues](short-queues.md) | A short queue drops instead of delaying, so repairs counted as lateness, and full links got no parity. Superseded. |

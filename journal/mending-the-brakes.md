@@ -51,12 +51,23 @@ Ten simulated validators carry 5,000 a second, and get twice or four times that 
 
 **Real processes miss the 3 s.** Three validators with one core each, on a quiet machine, carry about 20,000 a second. They got a rush of 10 s, and 5,000 a second afterwards. Other changes came between the builds.
 
-| the rush | worst p99 from 3 s after it, ms: before | after | dropped: before | after |
+| the rush | worst p99 from 3 s after it, ms: before | after | `dropped` in the report: before | after |
 |---|---|---|---|---|
 | 48,000 | 633, 490, 4,984 | 433, 416, 1,081 | 0 | 0 |
 | 96,000 | 8,726, 7,616, 6,490 | 7,030, 1,713, 494 | 0 | **20, 19,569,** 0 |
 
-Those drops were not traced. The likely cause is the lanes' longer opening, below, which then applied under load too. That run has not been repeated since.
+**We took those for accepted sends, and blamed the lanes' longer opening.** But the report also calls a purchase `dropped` if it expired without any acceptance or refusal. That run's logs are gone, so we repeated it with the guard below.
+It gave 63, 7, 24, 5,609, 0 and 0, against six zeros before, and `check` found no dropped acceptance in the run with 7. Six more runs of each build counted the two kinds apart:
+
+| a rush of 96,000, six runs | 70c44d19 | 94cc5b63 |
+|---|---|---|
+| accepted sends that were dropped | 0 | 0 |
+| purchases that expired without an acceptance or a refusal | 0 | **249, 200, 1,390, 17, 4,430, 1** |
+| purchases paid, thousands of 1,010 | 256 to 316 | **238 to 272** |
+| worst p99 from 3 s after it, ms | 6,387 to 9,415 | 546, 586, 648, 755, 6,809, 6,891 |
+
+Two networks ran at once, on 16 cores each, and the host delayed the later build's runs more. The command was `scripts/overload --rate 5000 --surges 2s-12s=96000 --duration 20s`, with `SEED=11` and slow signatures.
+So nothing was taken out. Why those purchases got no answer was not traced. A wallet that finds every connection backed up sends nothing, which would look like this.
 
 One wrong guess: the pace first grew by an even share of the chain's throughput. At 100,000 a second, with the crowd at a few lanes, it then refused 50,000 sends a second on an idle chain. It now grows with its own lane's rate too.
 We did not limit the wallets' repeats. A pause of up to 6.75 s puts even a single repeat beyond the 3 s.
@@ -85,8 +96,9 @@ Meanwhile every validator blamed its own link and closed its lane, because the o
 The disk's meter learned its overhead only from empty syncs, which a slow disk never has. So it took 350 ms for the time of 100 payments. It now also compares syncs of different sizes, and a slow one with quick ones of its size.
 That only renamed the refusals. Locks are up to 800 ms old on such disks, so one handover, or one write that needs three syncs, closed every lane.
 At first the lanes stayed open whenever syncs or round trips seemed long. Queues make them seem so, and seed 8 of `shrink` dropped a sub-block for that. Now nothing must show load.
-With that guard, one run each on an overloaded machine had 953 refusals with slow syncs, and 559 with longer routes. So the tables' last rows may no longer hold.
-**Those payments now get in, and their verdicts are late,** by up to 400 ms. In `hot-lane-disks` the slowest verdict rose from 984 to 1,074 ms.
+**The tables' last rows are from before that guard, and no longer hold.** With it, slow syncs had 953, 1,682, 4,275, 1,533 and 855 refusals, and longer routes 559, 368, 3,983, 1,991 and 0.
+The machine was overloaded, and the two worst runs had no idle time. The last four runs of each dropped nothing. So the gain over the first rows is unproven on real processes.
+**The payments that get in on such disks can have late verdicts,** by up to 700 ms. In `hot-lane-disks` the slowest verdict rose from 984 to 1,074 ms.
 
 ## Links that lose large packets
 
@@ -114,6 +126,21 @@ The look-up is now paid for as a question, and skipped if that half of the rate 
 
 ## Not mended
 
-- **Two simulated kinds at full load may be worse,** on two seeds each, before that guard. `regions-squeezed` carried 28% of its capacity against 52%, and one seed had 1,756 late verdicts. The p99 of `region-thin` was 3.0 and 6.3 s, against 1.3 and 2.2.
+- **`regions-squeezed` may carry less,** and `region-thin` may be slower. See [below](#two-simulated-kinds).
 - **The first refusals still take 500 ms.** At 300 ms an overload looks like the crowd after a halt, and like a longer route, and both need the full hold.
 - **Uplinks of 0.4 Mbit/s** still make verdicts late, and so does a validator that rejoins on slow disks. Neither was traced.
+
+## Two simulated kinds
+
+Two seeds had suggested that both were worse, and one had 1,756 late verdicts. We ran more, and switched parts off. None of these runs had a late verdict.
+
+| by seed, from 1 | `regions-squeezed`: carried, % | `region-thin`: p99, s |
+|---|---|---|
+| the recorded scorecard | 24, 42, 23 | 2.1, 2.4, 1.6 |
+| 70c44d19 | 58, 36, 58 | 2.7, 1.9, 1.2 |
+| 94cc5b63 | 30, 40, 38, 27, 42, 44 | 6.5, 2.8, 1.1, 1.7, 2.5, 2.3 |
+| without the longer opening, level delays, the wait for news and the longer hold | 36, 40, 38 | 4.8, 1.9, 1.1 |
+| without the pace and the rules for a halt | 32, 40, 38 | |
+| without stalls and limping | 30, 47, 38 | 6.5, 3.5, 1.0 |
+
+No part brings the 58% back, so none was taken out. The changes to the wallets and the tree were not tried. In both builds seed 1 of `region-thin` revokes about 2,000 payments.
