@@ -132,15 +132,19 @@ The look-up is now paid for as a question, and skipped if that half of the rate 
 
 ## Two simulated kinds
 
-Two seeds had suggested that both were worse, and one had 1,756 late verdicts. We ran more, and switched parts off. None of these runs had a late verdict.
+Two seeds had suggested that both were worse, and one had 1,756 late verdicts. We ran more, and switched parts off. Only seed 2 of 84f22e87 had late verdicts again, 1,708 of them. Seed 5 of 70c44d19 dropped 111 payments without an excuse.
 
 | by seed, from 1 | `regions-squeezed`: carried, % | `region-thin`: p99, s |
 |---|---|---|
 | the recorded scorecard | 24, 42, 23 | 2.1, 2.4, 1.6 |
-| 70c44d19 | 58, 36, 58 | 2.7, 1.9, 1.2 |
+| 70c44d19 | 58, 36, 58, 51, 41, 42 | 2.7, 1.9, 1.2 |
+| bdc5167d, with most of these mends | 57, 40, 52 | |
+| 1ca07ced, with two parents | 51, 25, 54 | |
+| 84f22e87, with the wallets' new rules | 51, 27, 37 | |
 | 94cc5b63 | 30, 40, 38, 27, 42, 44 | 6.5, 2.8, 1.1, 1.7, 2.5, 2.3 |
 | without the longer opening, level delays, the wait for news and the longer hold | 36, 40, 38 | 4.8, 1.9, 1.1 |
 | without the pace and the rules for a halt | 32, 40, 38 | |
 | without stalls and limping | 30, 47, 38 | 6.5, 3.5, 1.0 |
 
-No part brings the 58% back, so none was taken out. The changes to the wallets and the tree were not tried. In both builds seed 1 of `region-thin` revokes about 2,000 payments.
+The mean of six seeds fell from 48% to 37%. No part brings it back, so none was taken out. The fall seems to come with the two parents and the wallets' rules, but three seeds cannot settle that.
+In both builds seed 1 of `region-thin` revokes about 2,000 payments.
