@@ -108,6 +108,7 @@ Bugs have [a journal of their own](bugs/README.md).
 | [hostile-upstreams](hostile-upstreams.md) | Whatever sizes a read node's work is signed or bounded, and no upstream can keep it from its seeds. |
 | [racing-upstreams](racing-upstreams.md) | A late upstream is raced, not waited for, and a validator feeds one read node. |
 | [two-parents](two-parents.md) | A read node takes its stream from the first of two near parents, and tells its own slowness from theirs. |
+| [slow-hosts-together](slow-hosts-together.md) | Stalling hosts cost 7 to 15% of the p99, and quiet ones pay for that in processor time. |
 | [lossy-stream](lossy-stream.md) | The stream crosses a lossy link as pieces with parity, on 48 TCP connections. |
 | [read-node-cost](read-node-cost.md) | A read node's cost was its wake-ups. |
 | [ten-thousand-shops](ten-thousand-shops.md) | Ten thousand subscriptions on one node. |

@@ -45,11 +45,17 @@ func OpenSliced(g *genesis.Genesis, s *store.Store, set slicing.Set, o Options) 
 	}
 	if saved == nil {
 		w.startAt(&SlicedStart{Anchor: chain.Anchor{Headers: []chain.Header{g.Network.Origin().Header}}})
-		return w, nil
+	} else {
+		w.governance = &chain.Governance{Succession: saved.succession}
+		w.startAt(&SlicedStart{saved.anchor, saved.ancestors, slicing.NewRoster(set, maps.All(saved.homes))})
+		if err := w.replay(); err != nil {
+			return w, err
+		}
 	}
-	w.governance = &chain.Governance{Succession: saved.succession}
-	w.startAt(&SlicedStart{saved.anchor, saved.ancestors, slicing.NewRoster(set, maps.All(saved.homes))})
-	return w, w.replay()
+	if c.ending.Base() != nil { // A saved successor vouches for its base.
+		c.Epochs.wakeWatchers()
+	}
+	return w, nil
 }
 
 // CheckSliced fails with ErrPurpose unless a store is new, or was kept for just these slices. It changes nothing.
