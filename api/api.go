@@ -28,6 +28,9 @@ const (
 	MethodEnd         = "kestrel_end"         // EndParams → Epochs
 	MethodSubscribe   = "kestrel_subscribe"   // SubscribeParams → Subscription; WebSocket only
 	MethodUnsubscribe = "kestrel_unsubscribe" // UnsubscribeParams → true
+	MethodTrace       = "kestrel_trace"       // TraceParams → Trace
+	// MethodSpare says anew whether a connection is spare, as [SpareSubprotocol] does at first.
+	MethodSpare = "kestrel_spare" // SpareParams → true
 	// MethodDiscover describes all of these, as OpenRPC specifies.
 	MethodDiscover = "rpc.discover"
 	// MethodEvent is the notification that carries a subscription's events.
@@ -177,7 +180,7 @@ const (
 	StateExpired State = "expired"
 	// StateCancelled means that a request's payee has cancelled it, and that this is locked. The id is the cancellation's.
 	StateCancelled State = "cancelled"
-	// StateUnknown means that the node is not current, and will not guess.
+	// StateUnknown means that the node will not guess: it is not current, or is a sliced one whose receipt has been revoked.
 	StateUnknown State = "unknown"
 )
 
@@ -271,7 +274,12 @@ type BlockParams struct {
 	SubBlocks bool   `json:"sub_blocks,omitzero"`
 	// Local forbids a read node to fetch sub-blocks that it does not hold.
 	Local bool `json:"local,omitzero"`
+	// Part, if set, is the only partial block whose receipts and sub-blocks are wanted. A whole block's can be too large for one answer.
+	Part uint8 `json:"part,omitzero"`
 }
+
+// Fills reports whether the receipts and sub-blocks that are asked for include a partial block's.
+func (p *BlockParams) Fills(h *chain.Header) bool { return p.Part == 0 || p.Part == h.Part }
 
 // Block is a block, or as much of it as has been streamed.
 type Block struct {

@@ -141,7 +141,7 @@ type Groups struct {
 // IssuerPrefix and an issuer's address in lower case make its name in a Settlement. No group can have such a name.
 const IssuerPrefix = "issuer:"
 
-// A Settlement reports a month's fees, and its flows between groups and issuers.
+// A Settlement reports a period's fees, and its flows between groups and issuers.
 type Settlement struct {
 	Period
 	Currency string    `json:"currency"`
@@ -158,6 +158,9 @@ type Party struct {
 	// Issued and Redeemed are zero for a group.
 	Issued   Total `json:"issued"`
 	Redeemed Total `json:"redeemed"`
+	// Position is what its side received from everybody else, less what it paid or issued to them, and may be negative. A group's
+	// side includes the issuers among its members, and an issuer's the groups that it is in. So it is what the other banks owe a bank.
+	Position Sum `json:"position"`
 	// Flows leave out what stayed within the party. For a group they add up to the change in its members' balances.
 	Flows []Flow `json:"flows"`
 }

@@ -20,6 +20,8 @@ type SubscribeParams struct {
 	Share    *Share          `json:"share,omitempty"`
 	// Payers makes a Share keep the receipts that its accounts pay, too. Shares then overlap. A node that implements only version 4 refuses it.
 	Payers bool `json:"payers,omitzero"`
+	// Spread goes with a Share. What these accounts are paid does not count for their own share. With Payers, every share keeps what they pay.
+	Spread []chain.Address `json:"spread,omitempty"`
 	// NoReceipts keeps none.
 	NoReceipts bool `json:"no_receipts,omitzero"`
 	// Signed adds the signed headers and the certificates, so that a client can verify the stream.
@@ -39,6 +41,9 @@ type Share struct {
 	Of    uint32 `json:"of"`
 }
 
+// MaxSpread is the most accounts that a share may leave to all shares.
+const MaxSpread = 16
+
 // ShareOf returns which of n shares holds the payee.
 func ShareOf(payee chain.Address, n uint32) uint32 {
 	return (uint32(payee[17])<<16 | uint32(payee[18])<<8 | uint32(payee[19])) % n
@@ -48,7 +53,9 @@ func ShareOf(payee chain.Address, n uint32) uint32 {
 type Subscription struct {
 	Subscription uint64 `json:"subscription"`
 	Cursor       Cursor `json:"cursor"`
-	AsOf         AsOf   `json:"as_of"`
+	// Slot is that of the node's head, which AsOf names.
+	Slot chain.Slot `json:"slot,omitzero"`
+	AsOf AsOf       `json:"as_of"`
 }
 
 // UnsubscribeParams closes a subscription.
@@ -82,6 +89,8 @@ const (
 type Event struct {
 	Type     EventType      `json:"type"`
 	Position chain.Position `json:"position"`
+	// Slot is a partial block's. Against the head's, it tells the event's age across a halt.
+	Slot chain.Slot `json:"slot,omitzero"`
 	// Cursor resumes just after this event.
 	Cursor Cursor `json:"cursor"`
 	// Stale is set while the node is not current, or the event is old.

@@ -16,6 +16,11 @@ const GreetingSubprotocol = "kestrel.greeting"
 // SpareSubprotocol marks a connection that the client can do without. It gives way to others of its token that find no place.
 const SpareSubprotocol = "kestrel.spare"
 
+// SpareParams are those of [MethodSpare].
+type SpareParams struct {
+	Spare bool `json:"spare"`
+}
+
 // VersionSubprotocol is followed by the latest version of the protocol that the client implements. See [VersionOf].
 const VersionSubprotocol = "kestrel.protocol."
 

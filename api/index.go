@@ -32,10 +32,19 @@ type IndexAsOf struct {
 	Since Timestamp `json:"since,omitzero"`
 }
 
-// IndexScope says which accounts an index holds. If both members are empty, it holds all.
+// IndexScope says which accounts an index holds. The zero value is all.
 type IndexScope struct {
 	Accounts []chain.Address `json:"accounts,omitempty"`
 	Share    *Share          `json:"share,omitempty"`
+	// Spread are in no share. Each share has its part of their payments: those with its own accounts.
+	Spread []chain.Address `json:"spread,omitempty"`
+	// Home is the keeper of the home whose accounts it holds, each while that is a member.
+	Home chain.Address `json:"home,omitzero"`
+}
+
+// IsAll reports whether the scope is all accounts.
+func (s *IndexScope) IsAll() bool {
+	return len(s.Accounts) == 0 && s.Share == nil && s.Home == chain.Address{}
 }
 
 // IndexStatus describes an index.

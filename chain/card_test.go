@@ -2,6 +2,7 @@ package chain
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"slices"
 	"testing"
@@ -40,16 +41,18 @@ func (s *sample) cardVectors() object {
 	for _, request := range []Request{plain, withNonce, split} {
 		t := terms(s.network.ID, request.Purchase(account))
 		p, der := byCard(t)
+		saved := must(json.Marshal(struct {
+			Chain Hash `json:"chain_id"`
+			Purchase
+			ID ID `json:"purchase_id"`
+		}{t.Chain, t.Purchase, p.ID}))
+		saved = bytes.Replace(saved, []byte(`","details"`), []byte(DetailsMark+`","details"`), 1)
 		taps = append(taps, object{
 			"request": request.String(), "terms": Bytes(t.appendTerms(nil)), "challenge": p.Challenge(p.Key), "message": t.Message(),
 			"sign": sign(t, slices.Concat(der, ok)), "payment": paymentVector(p),
 			"saved": object{
 				"card": sampleP256Key, "stamp": t.Stamp, "signature": Bytes(p.credential[66:130]), "send_seed": Hash(sampleSendKey.Seed()),
-				"purchase": struct {
-					Chain Hash `json:"chain_id"`
-					Purchase
-					ID ID `json:"purchase_id"`
-				}{t.Chain, t.Purchase, p.ID},
+				"purchase": json.RawMessage(saved),
 			},
 		})
 	}

@@ -45,14 +45,7 @@ func MaxDetailsSize() (size int) {
 func (t Details) IsZero() bool { return t.encoded == "" }
 
 // Kind returns the kind that understands the details, or nil if there are none.
-func (t Details) Kind() *Kind {
-	for _, kind := range kinds {
-		if kind.Code != 0 && kind.Code == t.code() {
-			return kind
-		}
-	}
-	return nil
-}
+func (t Details) Kind() *Kind { return kindsByCode[t.code()] }
 
 // code returns the kind's code, or 0 if there are no details.
 func (t Details) code() uint8 {

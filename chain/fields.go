@@ -25,21 +25,24 @@ func (f *fields) take(n int) (taken string) {
 func (f *fields) fill(field []byte) { copy(field, f.take(len(field))) }
 
 func (f *fields) uint8() uint8 {
-	var b [1]byte
-	f.fill(b[:])
-	return b[0]
+	if b := f.take(1); b != "" {
+		return b[0]
+	}
+	return 0
 }
 
 func (f *fields) uint32() uint32 {
-	var b [4]byte
-	f.fill(b[:])
-	return be.Uint32(b[:])
+	if b := f.take(4); b != "" {
+		return be.Uint32([]byte(b))
+	}
+	return 0
 }
 
 func (f *fields) uint64() uint64 {
-	var b [8]byte
-	f.fill(b[:])
-	return be.Uint64(b[:])
+	if b := f.take(8); b != "" {
+		return be.Uint64([]byte(b))
+	}
+	return 0
 }
 
 func (f *fields) address() (a Address) {

@@ -8,8 +8,10 @@ import (
 const (
 	// MaxPartialPayments is the most payments in one partial block in any version that this code implements: see [Rules.PartialPayments].
 	MaxPartialPayments = 1 << 18
-	// ProposedPayments is the most that validators propose or vote for, and so what their buffers are sized for. Every version allows it.
-	ProposedPayments = 1 << 16
+	// MaxPartialBytes is the most bytes of sub-blocks in a partial block that validators vote for. Its receipts have fewer. Messages are sized for it.
+	MaxPartialBytes = BytesPerPayment * MaxPartialPayments
+	// BytesPerPayment is what a proposer allows for each payment that a partial block may have. A plain one takes about 160.
+	BytesPerPayment = 256
 	// countLimit is what the formats have room for. A client accepts it, since a later version may allow that many.
 	countLimit = 1 << 24
 )

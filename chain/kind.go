@@ -45,13 +45,24 @@ type Kind struct {
 
 var kinds = []*Kind{&purchaseKind, &refundKind, &uncappedRefundKind, &transferKind, &actKind, &saleKind, &holdKind, &captureKind, &releaseKind, &cancelKind, &payoutKind, &setHomeKind, &admitKind, &removeKind}
 
+// kindsByCode has the kinds with details. Their functions refer to it, so only init can fill it.
+var kindsByCode [256]*Kind
+
+func init() {
+	for _, kind := range kinds {
+		if kind.Code != 0 {
+			kindsByCode[kind.Code] = kind
+		}
+	}
+}
+
 // RegisterKind adds a row to the table of kinds, so that a test can try one that the protocol lacks.
 // Call it only from an init function.
 func RegisterKind(kind *Kind) {
 	if slices.ContainsFunc(kinds, func(k *Kind) bool { return k.Code == kind.Code || k.Name == kind.Name }) {
 		panic(fmt.Sprintf("chain: the name %q or the code %d is taken", kind.Name, kind.Code))
 	}
-	kinds = append(kinds, kind)
+	kinds, kindsByCode[kind.Code] = append(kinds, kind), kind
 }
 
 // A Guard is a way to keep a payment from executing twice.

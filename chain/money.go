@@ -13,13 +13,18 @@ import (
 // people see it with the mixed-case checksum of EIP-55.
 type Address [20]byte
 
+// Is is ==, without the call that the compiler makes for twenty bytes.
+func (a *Address) Is(b *Address) bool {
+	return *(*[16]byte)(a[:]) == *(*[16]byte)(b[:]) && *(*[4]byte)(a[16:]) == *(*[4]byte)(b[16:])
+}
+
 // ErrZeroPayee is the error about money that is sent to the zero address.
 var ErrZeroPayee = fmt.Errorf("%w: the payee is the zero address, which nobody owns, so the money would be lost", ErrMalformed)
 
 // CheckPayee refuses to send money to the zero address. That is what an address is when a program has forgotten
 // to set it, and in receipts it stands for no account. Sending nothing there is allowed: Ethereum wallets do, to use up a nonce.
 func CheckPayee(payee Address, amount Amount) error {
-	if payee == (Address{}) && amount > 0 {
+	if payee.Is(&Address{}) && amount > 0 {
 		return ErrZeroPayee
 	}
 	return nil

@@ -31,3 +31,16 @@ func TestNoMoneyCanBeSentToTheZeroAddress(t *testing.T) {
 		}
 	}
 }
+
+func TestAddressesThatDifferInAnyBitAreNotTheSame(t *testing.T) {
+	a := chain.Address{1, 2, 3, 19: 4}
+	if same := a; !a.Is(&same) {
+		t.Error("an address is not its copy")
+	}
+	for bit := range 8 * len(a) {
+		b := a
+		if b[bit/8] ^= 1 << (bit % 8); a.Is(&b) {
+			t.Errorf("bit %d is ignored", bit)
+		}
+	}
+}

@@ -3,7 +3,7 @@ package chain
 import "slices"
 
 // The ledger keeps only the roots of a shop's tallies. Each is that of a sparse Merkle tree, in which a subtree
-// without a tally has the hash zero, and one with a single tally has that one's leaf. docs/version-5.md describes it.
+// without a tally has the hash zero, and one with a single tally has that one's leaf. docs/protocol.md describes it.
 
 // TagTally begins every hash of such a tree but its branches.
 const TagTally Tag = 70

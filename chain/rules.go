@@ -95,6 +95,8 @@ type Rules struct {
 	Slices bool
 	// Cards says that a P-256 key can sign as a card, with a [Stamp].
 	Cards bool
+	// PacksKeys says that a change of an account's keys leaves them in one small record, if they fit: see [PackedKeysTable].
+	PacksKeys bool
 	// KnowsAnchors says that a build with this version can read in a peer's status that it has an anchor. It is no rule of the chain.
 	KnowsAnchors bool
 	// KnowsStalls says the same of the share of its time that the peer loses.
@@ -103,6 +105,8 @@ type Rules struct {
 	KnowsHints bool
 	// KnowsPlans says that such a build can read a proposer's plan for its next partial block. That too is no rule of the chain.
 	KnowsPlans bool
+	// KnowsDeputies says that such a build can send a sub-block's copies in its owner's place, and relays those. Nor is that.
+	KnowsDeputies bool
 }
 
 // rules holds every version's rules. Each is the one before it, with what it changes.
@@ -174,10 +178,12 @@ func version5(r *Rules) {
 	r.NoRestarts = true
 	r.Slices = true
 	r.Cards = true
+	r.PacksKeys = true
 	r.KnowsAnchors = true
 	r.KnowsStalls = true
 	r.KnowsHints = true
 	r.KnowsPlans = true
+	r.KnowsDeputies = true
 }
 
 // Rules returns the rules of a version. A later version than this code implements gets

@@ -16,7 +16,7 @@ func (r *Receipt) SignedBy() Address {
 }
 
 // HasSigner reports whether another key signed than the payer's first.
-func (r *Receipt) HasSigner() bool { return r.Signer != Address{} }
+func (r *Receipt) HasSigner() bool { return !r.Signer.Is(&Address{}) }
 
 // HasSigner reports whether another key signed than the payer's first.
 func (p *Payment) HasSigner() bool { return p.Signer != Address{} }

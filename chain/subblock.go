@@ -148,14 +148,6 @@ func (s *SubBlock) Signatures() int {
 	return total
 }
 
-// ExtraBytes returns how much details, credentials and evidence add to the sub-block's size.
-func (s *SubBlock) ExtraBytes() (total int) {
-	for i := range s.Payments {
-		total += len(s.Payments[i].Details.encoded) + len(s.Payments[i].credential) + len(s.Payments[i].evidence)
-	}
-	return total
-}
-
 // ActBytes returns the size of the sub-block's acts, which counts against MaxLaneActBytes.
 func (s *SubBlock) ActBytes() (total int) {
 	for i := range s.Payments {

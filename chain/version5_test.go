@@ -36,6 +36,7 @@ func (s *sample) version5Vectors() object {
 		"payouts":       s.payoutVectors(),
 		"fences":        s.fenceVectors(),
 		"keep_only":     s.keepOnlyVector(),
+		"packed_keys":   packedKeysVector(),
 		"cards":         s.cardVectors(),
 		"homes":         s.homeVectors(),
 		"absence":       s.absenceVectors(),
@@ -58,7 +59,7 @@ func TestAHeaderOfEachVersionIsReadBackAndOnlyFitsItsOwn(t *testing.T) {
 			t.Errorf("a header of version %d fits the latest: %v", version, fits)
 		}
 		limit := version.Rules().PartialPayments
-		if many := make([]Receipt, limit+1); limit < ProposedPayments || h.CheckCommitments(many[:limit], version) != nil || h.CheckCommitments(many, version) == nil {
+		if many := make([]Receipt, limit+1); limit < 1<<16 || h.CheckCommitments(many[:limit], version) != nil || h.CheckCommitments(many, version) == nil {
 			t.Errorf("version %d does not stop at %d payments", version, limit)
 		}
 		if h.Extension[0] = 1; (h.CheckCommitments(s.receipts, version) == nil) != version.Rules().Slices || s.network.VerifyHeader(&h) == nil {

@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 
 	"kestrel/api"
@@ -45,7 +44,7 @@ func (a absentee) isProvable(from, reached chain.Expiry) bool {
 func (a absentee) prove(ctx context.Context, nodes *pool, l *link) (*chain.AbsenceProof, error) {
 	var answer api.Absence
 	err := nodes.followUp(ctx, l, 2*briefly, api.MethodAbsence, api.AbsenceParams{ID: a.id, Request: a.request, AfterEnd: nodes.config.ofParent}, &answer)
-	if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Data.Retry == api.RetryNever && refusal.Code != api.CodeEnded {
+	if saysNever(err) {
 		return nil, fmt.Errorf("%w: the node does not prove the expiry: %s", chain.ErrProof, err.Error()) // Another may.
 	} else if err != nil {
 		return nil, err

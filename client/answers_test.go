@@ -27,6 +27,9 @@ import (
 // events stands for a method whose results are a subscription's events.
 const events = "events"
 
+// omitted replaces an event that is not passed on.
+type omitted struct{}
+
 // errorAnswers stands for a method whose results are the errors of all others.
 const errorAnswers = "errors"
 
@@ -62,7 +65,9 @@ func (f *fixture) alteringAt(url, method string, alter func(result any) any) str
 				} else if method == anyMethod {
 					answer = map[string]any{"jsonrpc": "2.0", "id": answer["id"], "result": alter(resultOrError(answer))}
 				} else if params, _ := answer["params"].(map[string]any); method == events && params["event"] != nil {
-					params["event"] = alter(params["event"])
+					if params["event"] = alter(params["event"]); params["event"] == (omitted{}) {
+						return
+					}
 				}
 				if refusal, ok := answer["result"].(*api.Error); ok {
 					answer = map[string]any{"jsonrpc": "2.0", "id": answer["id"], "error": refusal}

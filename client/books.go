@@ -77,3 +77,11 @@ func (x *Index) Entries(ctx context.Context, account chain.Address, query Period
 func (x *Index) Settlement(ctx context.Context, month, zone string) (api.Settlement, error) {
 	return ask[api.Settlement](ctx, x, http.MethodGet, "/v1/settlement"+parameters{"month": {month}, "tz": {cmp.Or(zone, "UTC")}}.String(), nil)
 }
+
+// SettlementBetween is [Index.Settlement] from one time up to, but not including, another.
+// A busy index refuses a time that does not begin a quarter of an hour.
+func (x *Index) SettlementBetween(ctx context.Context, from, to time.Time) (api.Settlement, error) {
+	p := parameters{}
+	p.addPeriod(from, to)
+	return ask[api.Settlement](ctx, x, http.MethodGet, "/v1/settlement/period"+p.String(), nil)
+}

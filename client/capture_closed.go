@@ -18,7 +18,10 @@ var errIndexFailed = errors.New("the index could not tell")
 func (c *capturer) afterClosure(ctx context.Context) (Receipt, error) {
 	receipt, verdict := c.recall(ctx)
 	closed, isClosed := errors.AsType[*HoldClosedError](verdict)
-	if inDoubt := isClosed && (closed.Status == nil || closed.Status.State == api.HoldOpen) || errors.Is(verdict, errIndexFailed); c.closed || !inDoubt {
+	if isClosed && closed.Status != nil && closed.Status.State == api.HoldOpen { // That says nothing of what has closed it.
+		closed.Status, closed.Unknown = nil, errors.New("it calls the hold open")
+	}
+	if inDoubt := isClosed && closed.Status == nil || errors.Is(verdict, errIndexFailed); c.closed || !inDoubt {
 		return receipt, verdict
 	}
 	if c.fence == 0 {
@@ -29,8 +32,8 @@ func (c *capturer) afterClosure(ctx context.Context) (Receipt, error) {
 		return chain.Purchase{Payer: own, Payee: own, Expiry: expiry, Salt: newSalt()}.WithFencedRelease(c.Hold, own, chain.Withdrawal)
 	})
 	switch {
-	case c.closed:
-		return Receipt{}, verdict
+	case c.closed: // An earlier call like this one may have closed it since the index answered.
+		return c.afterClosure(ctx)
 	case SafeToPayAfresh(err):
 		return Receipt{}, c.doubtNode()
 	}

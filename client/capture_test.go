@@ -3,6 +3,7 @@ package client_test
 import (
 	"errors"
 	"net/http"
+	"strconv"
 	"testing"
 	"time"
 
@@ -77,6 +78,47 @@ func TestACaptureAtSealedWaitsForTheSealOfANo(t *testing.T) {
 			t.Errorf("got %v", err)
 		}
 	})
+}
+
+// The node hides the hold, and the index truly calls it open. Then an earlier call's attempt executes, just before the probe.
+func TestACaptureThatAnEarlierCallMakesMeanwhileIsNotCalledANo(t *testing.T) {
+	for name, indexCatchesUp := range map[string]bool{"the index has it": true, "the index still says open": false} {
+		memnet.Run(t, name, func(t *testing.T) {
+			f := startIn(t, chain.LatestProtocol, 1).withoutHedging()
+			node := f.Nodes[0]
+			f.Slot = chain.SlotAt(time.Now())
+			hold, err := f.Purchase(0, 1, 100).WithSale(chain.Sale{HoldUntil: f.Slot.Second() + 100})
+			must(t, err)
+			earlier, err := f.Purchase(1, 1, 40).WithCapture(chain.Capture{Hold: f.ID(hold), From: hold.Payer})
+			must(t, err)
+			placed := node.Finalize(hold).Header.Seq
+			node.Intercept(func(p *chain.Payment, r reply) {
+				r(api.Acceptance{Lane: p.Lane, LastSlot: node.Finalize(earlier, p.Purchase).Header.Slot}, nil)
+			})
+			index := f.net.Server(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				answer := api.HoldAnswer{Payment: indexed(f.ID(hold), hold)}
+				answer.Payment.Hold = &api.HoldStatus{State: api.HoldOpen}
+				if seq, _ := strconv.ParseUint(r.FormValue("not_before"), 10, 64); seq > placed && indexCatchesUp {
+					answer.Payment.Hold.State, answer.Steps = api.HoldCaptured, []api.IndexedPayment{indexed(f.ID(earlier), earlier)}
+				}
+				_ = json.MarshalWrite(w, answer)
+			}))
+			defer index.Close()
+			f.hideAtOnlyNode(func(map[string]any) bool { return true })
+			receipt, err := f.Capture(f.ctx, f.AccountKeys[1], &client.Index{URL: index.URL, HTTP: f.net.Client()}, client.Capture{Hold: f.ID(hold), Amount: 40}, chain.Final)
+			equal(t, f.has(f.Address(1)), chaintest.Funds+40)
+			if indexCatchesUp {
+				must(t, err)
+				equal(t, receipt.ID, f.ID(earlier))
+			} else if closed, ok := errors.AsType[*client.HoldClosedError](err); !ok || closed.Status != nil {
+				t.Errorf("got %v", err)
+			}
+		})
+	}
+}
+
+func indexed(id chain.ID, paid chain.Purchase) api.IndexedPayment {
+	return api.IndexedPayment{Receipt: api.Receipt{Receipt: chain.Receipt{ID: id, Purchase: paid, Outcome: chain.Paid}}, Level: chain.Final}
 }
 
 func TestASealedCaptureIsRepeatedAfterTheNodesHavePrunedIt(t *testing.T) {

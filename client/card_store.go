@@ -11,7 +11,7 @@ import (
 	"kestrel/internal/state/fsync"
 )
 
-// A TapStore keeps a till's taps until they are settled. It must be safe for concurrent use.
+// A TapStore keeps a till's taps until they are settled, and a declined one until a tap some minutes later. It must be safe for concurrent use.
 type TapStore interface {
 	// Save returns once the tap would survive a loss of power. It replaces any tap with that id.
 	Save(id chain.ID, tap []byte) error

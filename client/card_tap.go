@@ -14,6 +14,8 @@ type CardTap struct {
 	Card     chain.P256Key
 	// Denied says that a [CardTill] has reported a denial, and so sends the tap no more.
 	Denied bool
+	// Declined says that it is settled, and only saved so that a restarted till does not make the same attempt again.
+	Declined bool
 
 	stamp     chain.Stamp
 	signature chain.P256Signature
@@ -47,6 +49,7 @@ type savedTap struct {
 	Signature chain.Signature `json:"signature"`
 	SendSeed  chain.Hash      `json:"send_seed"`
 	Denied    bool            `json:"denied,omitzero"`
+	Declined  bool            `json:"declined,omitzero"`
 }
 
 // MarshalJSON implements json.Marshaler.
@@ -55,7 +58,7 @@ func (t CardTap) MarshalJSON() ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return json.Marshal(savedTap{purchase, t.Card, t.stamp, chain.Signature(t.signature), t.sendKey.Seed(), t.Denied})
+	return json.Marshal(savedTap{purchase, t.Card, t.stamp, chain.Signature(t.signature), t.sendKey.Seed(), t.Denied, t.Declined})
 }
 
 // UnmarshalJSON implements json.Unmarshaler. It fails with [ErrAltered] unless the card has signed just this.
@@ -64,7 +67,7 @@ func (t *CardTap) UnmarshalJSON(text []byte) error {
 	if err := json.Unmarshal(text, &saved); err != nil {
 		return err
 	}
-	read := CardTap{Card: saved.Card, Denied: saved.Denied, stamp: saved.Stamp, signature: chain.P256Signature(saved.Signature), sendKey: chain.NewKey(saved.SendSeed)}
+	read := CardTap{Card: saved.Card, Denied: saved.Denied, Declined: saved.Declined, stamp: saved.Stamp, signature: chain.P256Signature(saved.Signature), sendKey: chain.NewKey(saved.SendSeed)}
 	if err := json.Unmarshal(saved.Purchase, &read.Purchase); err != nil {
 		return err
 	}

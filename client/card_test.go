@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"cmp"
 	"context"
 	"crypto"
 	"crypto/ecdsa"
@@ -10,6 +11,7 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -21,7 +23,6 @@ import (
 	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/client/simcard"
-	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/lab/rpctest"
 )
@@ -62,6 +63,20 @@ func (c *counter) fund() {
 	time.Sleep(3 * time.Second) // The client's status is from before the first block.
 }
 
+// fundAndLoseSends leaves it to the test to put what is sent into blocks.
+func (c *counter) fundAndLoseSends() chan chain.Purchase {
+	node, funding, sent := c.Nodes[0], c.prepare(100, 0), make(chan chain.Purchase, 100)
+	funding.Payee = c.key.Address()
+	time.Sleep(3 * time.Second)
+	c.Slot = chain.SlotAt(time.Now())
+	node.Finalize(funding.Purchase)
+	node.Intercept(func(p *chain.Payment, r reply) {
+		sent <- p.Purchase
+		rpctest.Lose(p, r)
+	})
+	return sent
+}
+
 func (c *counter) open() *client.CardTill {
 	till, err := c.OpenTill(c.folder, func(event client.TapEvent) { c.events <- event })
 	must(c.t, err)
@@ -86,6 +101,12 @@ func (c *counter) settled() (event client.TapEvent) {
 		}
 	}
 	return event
+}
+
+func (c *counter) isSaved(tap client.CardTap) bool {
+	taps, err := c.folder.Load()
+	must(c.t, err)
+	return taps[tap.Purchase.ID()] != nil
 }
 
 func (c *counter) saved() int {
@@ -144,7 +165,7 @@ func TestATillThatRestartsFinishesItsTaps(t *testing.T) {
 		c.Nodes[0].Intercept(c.Accept)
 		c.reconnect(client.Config{URLs: c.URLs()})
 		till = c.open()
-		unreadable, _ := errors.AsType[*client.UndecidedError]((<-c.events).Err)
+		unreadable, _ := errors.AsType[*client.UndecidedError](cmp.Or((<-c.events).Err, (<-c.events).Err)) // The other says that the tap is resumed.
 		equal(c.t, unreadable.ID, broken)
 		must(c.t, c.settled().Err)
 		c.take(till, request) // The customer is unsure, and taps again.
@@ -157,15 +178,7 @@ func TestATillThatRestartsFinishesItsTaps(t *testing.T) {
 
 func TestATillSendsARevokedTapAgain(t *testing.T) {
 	atCounter(t, 1, func(c *counter) {
-		node, funding, sent := c.Nodes[0], c.prepare(100, 0), make(chan chain.Purchase, 100)
-		funding.Payee = c.key.Address()
-		time.Sleep(3 * time.Second)
-		c.Slot = chain.SlotAt(time.Now())
-		node.Finalize(funding.Purchase)
-		node.Intercept(func(p *chain.Payment, r reply) {
-			sent <- p.Purchase
-			rpctest.Lose(p, r)
-		})
+		node, sent := c.Nodes[0], c.fundAndLoseSends()
 		c.take(c.open(), c.sell(client.Sale{Amount: 10}))
 		base := node.Tip(chain.Final).Seq
 		node.Propose(<-sent)
@@ -182,6 +195,29 @@ func TestATillSendsARevokedTapAgain(t *testing.T) {
 	})
 }
 
+func TestARestartedTillFirstTakesBackAnEarlierProvisionalReceipt(t *testing.T) {
+	atCounter(t, 1, func(c *counter) {
+		node, sent := c.Nodes[0], c.fundAndLoseSends()
+		till, base := c.open(), node.Tip(chain.Final).Seq
+		c.take(till, c.sell(client.Sale{Amount: 10}))
+		purchase := <-sent
+		node.Propose(purchase)
+		equal(c.t, (<-c.events).Level, chain.Provisional)
+		till.Close()
+		node.Fork(base)
+		c.Slot += 4
+		node.Finalize()
+		c.open()
+		time.Sleep(time.Second)
+		equal(c.t, len(c.events), 1)
+		first := <-c.events
+		equal(c.t, first.Resumed && first.Level == 0 && !first.Settled && first.Tap.Purchase.Purchase == purchase, true)
+		node.Finalize(purchase)
+		last := c.settled()
+		equal(c.t, last.Level == chain.Final && !last.Resumed, true)
+	})
+}
+
 func TestADeclinedOrDeniedTapEndsWithAProof(t *testing.T) {
 	atCounter(t, 2, func(c *counter) {
 		c.runAndFund()
@@ -193,10 +229,12 @@ func TestADeclinedOrDeniedTapEndsWithAProof(t *testing.T) {
 		c.card, _ = simcard.New(secret, c.Address(0))
 		c.take(till, c.sell(client.Sale{Amount: 1, Lifetime: 20 * time.Second}))
 		denied := <-c.events
-		equal(c.t, errors.Is(denied.Err, chain.KeyUnknown) && !denied.Settled && c.saved() == 1, true)
+		equal(c.t, errors.Is(denied.Err, chain.KeyUnknown) && !denied.Settled, true)
+		equal(c.t, c.isSaved(denied.Tap), true)
 		equal(c.t, errors.Is(c.settled().Err, client.ErrExpired), true)
 		till.Close()
-		equal(c.t, c.saved(), 0)
+		equal(c.t, c.isSaved(denied.Tap), false)
+		equal(c.t, c.saved(), 1) // the decline
 	})
 }
 
@@ -220,6 +258,7 @@ func TestADeniedTapIsNeverSentAgainAndAnotherCardReplacesIt(t *testing.T) {
 			till.Close()
 			c.Nodes[0].Intercept(c.Accept)
 			till = c.open()
+			equal(c.t, (<-c.events).Resumed, true)
 			event := <-c.events
 			equal(c.t, errors.Is(event.Err, client.ErrExpired), !replaced)
 			if replaced && !event.Settled {
@@ -245,20 +284,28 @@ func TestATapThatIsSavedUnderAnotherIDIsNotFinished(t *testing.T) {
 	})
 }
 
-func TestKnownIssueARestartedTillRepeatsADecline(t *testing.T) {
+func TestARestartedTillMakesANewAttemptAfterADecline(t *testing.T) {
 	atCounter(t, 1, func(c *counter) {
 		c.runAndFund()
-		till, request := c.open(), c.sell(client.Sale{Amount: 101})
-		c.take(till, request)
-		equal(c.t, errors.Is(c.settled().Err, client.ErrDeclined), true)
-		till.Close()
+		c.ctx = c.t.Context()
+		request := c.sell(client.Sale{Amount: 101, Lifetime: 55 * time.Second})
+		tapAfterRestart := func(request chain.Request) client.TapEvent {
+			c.reconnect(client.Config{URLs: c.URLs()})
+			till := c.open()
+			defer till.Close()
+			tap := c.take(till, request)
+			event := c.settled()
+			equal(c.t, event.Tap.Purchase.ID(), tap.Purchase.ID())
+			return event
+		}
+		first, second := tapAfterRestart(request), tapAfterRestart(request)
+		equal(c.t, errors.Is(first.Err, client.ErrDeclined) && errors.Is(second.Err, client.ErrDeclined), true)
 		c.fund()
-		c.reconnect(client.Config{URLs: c.URLs()})
-		till = c.open()
-		c.take(till, request)
-		knownissue.Expect(c.t, "a payer who now has the money is declined", errors.Is(c.settled().Err, client.ErrDeclined))
-		c.take(till, request)
-		must(c.t, c.settled().Err)
+		must(c.t, tapAfterRestart(request).Err)
+		equal(c.t, c.saved(), 2)
+		time.Sleep(2 * time.Minute)
+		must(c.t, tapAfterRestart(c.sell(client.Sale{Amount: 1})).Err)
+		equal(c.t, c.saved(), 0)
 	})
 }
 
@@ -323,6 +370,9 @@ func TestASavedTapIsThatOfTheVectorsAndRefusesChanges(t *testing.T) {
 		must(t, json.Unmarshal(vector.Saved, &tap))
 		saved, err := json.Marshal(tap)
 		must(t, errors.Join(err, json.Unmarshal(saved, &again)))
+		var ours, theirs any
+		must(t, errors.Join(json.Unmarshal(saved, &ours), json.Unmarshal(vector.Saved, &theirs)))
+		equal(t, fmt.Sprint(ours), fmt.Sprint(theirs))
 		payment := again.Purchase.Unsigned(again.Purchase.ChainID, 2, 7)
 		must(t, again.SignPayment(&payment))
 		equal(t, string(payment.Append(nil)), string(vector.Payment.Encoded))

@@ -4,13 +4,15 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"kestrel/chain"
 )
 
-// A TapEvent is news of a tap: a receipt at a higher level, a revocation, or an error.
+// A TapEvent is news of a tap: a receipt at a higher level, a revocation, a restart, or an error.
 type TapEvent struct {
 	// Tap is zero if Err is about a saved one that cannot be read.
 	Tap CardTap
@@ -18,6 +20,9 @@ type TapEvent struct {
 	// Err is one of [Client.Pay]'s. Unless the event is Settled, the tap stays saved. After a *[DeniedError] the till never sends it again,
 	// and only waits for the expiry. After any other it tries again when it is next opened.
 	Err error
+	// Resumed says that the till has been opened again, and goes on with the tap. The event has no receipt. A provisional one
+	// from before may have been revoked meanwhile, so stop showing it as paid. If it stands, it comes again.
+	Resumed bool
 	// Settled says that this is the tap's last event: a final receipt, a decline or an expiry.
 	Settled bool
 }
@@ -33,6 +38,8 @@ type CardTill struct {
 
 	mu       sync.Mutex // keeps Close from missing a tap that is just beginning
 	finishes sync.WaitGroup
+	// declined has the ids of the taps that are saved as such.
+	declined sync.Map
 }
 
 // OpenTill returns a till, which at once goes on with the taps that the store has.
@@ -47,14 +54,14 @@ func (c *Client) OpenTill(store TapStore, onEvent func(TapEvent)) (*CardTill, er
 	t := &CardTill{client: c, store: store, onEvent: onEvent}
 	t.open, t.close = context.WithCancel(c.nodes.open)
 	for id, text := range saved {
-		t.finishes.Go(func() {
-			var tap CardTap
-			if err := json.Unmarshal(text, &tap); err != nil || tap.Purchase.ID() != id {
-				onEvent(TapEvent{Err: &UndecidedError{ID: id, Cause: cmp.Or(err, ErrAltered)}})
-			} else {
-				t.finish(tap)
-			}
-		})
+		var tap CardTap
+		if err := json.Unmarshal(text, &tap); err != nil || tap.Purchase.ID() != id {
+			t.finishes.Go(func() { onEvent(TapEvent{Err: &UndecidedError{ID: id, Cause: cmp.Or(err, ErrAltered)}}) })
+		} else if tap.Declined {
+			t.remember(id)
+		} else {
+			t.finishes.Go(func() { t.resume(tap) })
+		}
 	}
 	return t, nil
 }
@@ -76,6 +83,7 @@ func (t *CardTill) Take(ctx context.Context, card Card, request chain.Request) (
 	defer t.mu.Unlock()
 	if t.open.Err() == nil {
 		t.finishes.Go(func() { t.finish(tap) })
+		t.finishes.Go(func() { t.forgetDeclinesBefore(tap.Purchase.Expiry.Time().Add(-chain.MaxLifetime - clockTolerance)) })
 	}
 	return tap, nil
 }
@@ -94,6 +102,12 @@ func (t *CardTill) save(tap CardTap) error {
 		return err
 	}
 	return t.store.Save(tap.Purchase.ID(), text)
+}
+
+// resume cannot know what the shop was last shown: saving that would put a write before every 'paid'.
+func (t *CardTill) resume(tap CardTap) {
+	t.onEvent(TapEvent{Tap: tap, Resumed: true})
+	t.finish(tap)
 }
 
 func (t *CardTill) finish(tap CardTap) {
@@ -117,7 +131,28 @@ func (t *CardTill) report(tap CardTap, step Progress, err error) {
 		return
 	}
 	t.onEvent(TapEvent{Tap: tap, Progress: step, Err: err, Settled: settled})
-	if settled {
-		_ = t.store.Delete(tap.Purchase.ID()) // If it stays, its last event comes again.
+	// If the store fails, the tap's last event comes again.
+	if decline, declined := errors.AsType[*DeclinedError](err); settled && declined && isWorthAnotherTry(&decline.Receipt) {
+		tap.Declined = true
+		_ = t.save(tap)
+		t.remember(tap.Purchase.ID())
+	} else if settled {
+		_ = t.store.Delete(tap.Purchase.ID())
+	}
+}
+
+// remember makes the account's next tap at the request a new attempt.
+func (t *CardTill) remember(declined chain.ID) {
+	t.client.nodes.declines.add(declined)
+	t.declined.Store(declined, nil)
+}
+
+// forgetDeclinesBefore takes a time that has passed. No tap can repeat an attempt that has expired.
+func (t *CardTill) forgetDeclinesBefore(past time.Time) {
+	for key := range t.declined.Range {
+		if id := key.(chain.ID); id.Expiry().Time().Before(past) {
+			t.declined.Delete(id)
+			_ = t.store.Delete(id) // The next start finds it.
+		}
 	}
 }

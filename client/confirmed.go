@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
-	"time"
 
 	"kestrel/api"
 	"kestrel/chain"
@@ -61,19 +60,6 @@ func (c *Client) agreedThat(ctx context.Context, key chain.RecordKey, holds func
 		return strconv.FormatBool(met), err
 	})
 	return met, err
-}
-
-// hasPassed reports whether the chain's time has reached a moment, on the word of two nodes, or of the client's only one.
-func (c *Client) hasPassed(ctx context.Context, moment time.Time) (passed bool, err error) {
-	err = c.newAgreement().reach(ctx, func(node int) (string, error) {
-		status, err := c.StatusOf(ctx, node)
-		if err == nil && status.AsOf.Stale {
-			err = ErrStale
-		}
-		passed = !status.Slot.Start().Before(moment)
-		return strconv.FormatBool(passed), err
-	})
-	return passed, err
 }
 
 func (c *Client) hasOneNode() bool { return len(slices.Compact(c.NodeNames())) == 1 }

@@ -431,6 +431,59 @@ func TestOneNodeCannotGiveAnEarlierRowAFalseID(t *testing.T) {
 	})
 }
 
+func TestANodeCannotGiveARowTheIDOfThisRunsDecline(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f, payout := startForgetful(t, 1000, rpc.Limits{}), client.Payout{ID: dated("May"), Rows: payroll().Rows[:1]}
+		_, err := f.PayOut(f.ctx, f.AccountKeys[0], payout)
+		must(t, err)
+		hiding := f.altering(api.MethodRecords, func(result any) any {
+			if answer := result.(map[string]any); answer["proof"] == nil {
+				answer["records"] = []any{}
+			}
+			return result
+		})
+		f.connectTo(f.alteringAt(hiding, api.MethodPayment, func(result any) any {
+			if receipt, ok := result.(map[string]any)["receipt"].(map[string]any); ok {
+				receipt["outcome"] = "paid"
+				delete(receipt, "reason")
+			}
+			return result
+		}))
+		again, err := f.PayOut(f.ctx, f.AccountKeys[0], payout)
+		must(t, err)
+		equal(t, again[0], client.RowResult{State: client.RowPaid})
+		equal(t, f.has(payout.Rows[0].Payee), payout.Rows[0].Amount)
+	})
+}
+
+func TestTheIDsOfALargePayoutAreMarkedUnlessTheyAreProven(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := startForgetful(t, 1000, rpc.Limits{})
+		f.connectTo(f.Nodes[0].URL)
+		for rows, marked := range map[int]bool{256: false, 257: true} {
+			payout := client.Payout{ID: dated(fmt.Sprint(rows, " rows")), Rows: slices.Repeat(payroll().Rows[:1], rows)}
+			for _, state := range []client.RowState{client.RowPaid, client.RowAlreadyPaid} {
+				results, err := f.PayOut(f.ctx, f.AccountKeys[0], payout)
+				must(t, err)
+				equal(t, results[0].ID == chain.ID{}, false)
+				equal(t, results[0], client.RowResult{State: state, ID: results[0].ID, IDUnproven: marked})
+			}
+		}
+	})
+}
+
+func TestALargePayoutKeepsItsIDsWhileOneOfTwoNodesIsDown(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := startForgetful(t, 1000, rpc.Limits{})
+		cord := rpctest.NewCord(f.ctx, f.net, f.Nodes[0].URL)
+		f.connectTo(f.Nodes[0].URL, cord.URL)
+		cord.Cut()
+		results, err := f.PayOut(f.ctx, f.AccountKeys[0], client.Payout{ID: dated("May"), Rows: slices.Repeat(payroll().Rows[:1], 300)})
+		must(t, err)
+		equal(t, slices.ContainsFunc(results, func(r client.RowResult) bool { return r.State != client.RowPaid || r.ID == chain.ID{} || r.IDUnproven }), false)
+	})
+}
+
 func TestTheIDsOfManyEarlierRowsAreNotWorthAProofEach(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		f, checks := startForgetful(t, 1000, rpc.Limits{}), 0
@@ -440,6 +493,7 @@ func TestTheIDsOfManyEarlierRowsAreNotWorthAProofEach(t *testing.T) {
 		cord := rpctest.NewCord(f.ctx, f.net, f.Nodes[0].URL)
 		f.connectTo(f.Nodes[0].URL, cord.URL)
 		cord.Cut()
+		checks = 0
 		results, err := f.PayOut(f.ctx, f.AccountKeys[0], payout)
 		must(t, err)
 		equal(t, checks, 0)
@@ -447,21 +501,53 @@ func TestTheIDsOfManyEarlierRowsAreNotWorthAProofEach(t *testing.T) {
 	})
 }
 
+func (f *fixture) hideAtOnlyNode(hidden func(record map[string]any) bool) {
+	f.connectTo(f.altering(api.MethodRecords, func(result any) any {
+		answer := result.(map[string]any)
+		answer["records"] = slices.DeleteFunc(answer["records"].([]any), func(record any) bool { return hidden(record.(map[string]any)) })
+		return result
+	}))
+}
+
+// dryRunAfterPaying returns the first row's result without its id, from an only node that may hide all records.
+func dryRunAfterPaying(t *testing.T, rows int, hidden bool) client.RowResult {
+	f, payout := startForgetful(t, 1000, rpc.Limits{}), client.Payout{ID: dated("May"), Rows: slices.Repeat(payroll().Rows[:1], rows)}
+	_, err := f.payOut(payout)
+	must(t, err)
+	f.hideAtOnlyNode(func(map[string]any) bool { return hidden })
+	payout.DryRun = true
+	results, err := f.PayOut(f.ctx, f.AccountKeys[0], payout)
+	must(t, err)
+	results[0].ID = chain.ID{}
+	return results[0]
+}
+
+func TestADryRunMarksThePaidRowsThatItHasNotProven(t *testing.T) {
+	for rows, unproven := range map[int]bool{1: false, 300: true} {
+		memnet.Run(t, fmt.Sprint(rows, " rows"), func(t *testing.T) {
+			equal(t, dryRunAfterPaying(t, rows, false), client.RowResult{State: client.RowAlreadyPaid, Unproven: unproven})
+		})
+	}
+}
+
 func TestKnownIssueAClientsOnlyNodeCanMisleadADryRun(t *testing.T) {
-	misled := false
 	memnet.Test(t, func(t *testing.T) {
-		f, payout := startForgetful(t, 1000, rpc.Limits{}), client.Payout{ID: dated("May"), Rows: payroll().Rows[:1]}
+		result := dryRunAfterPaying(t, 1, true)
+		knownissue.Expect(t, "a paid row is called unpaid", result.State == client.RowUnpaid)
+		equal(t, result, client.RowResult{State: client.RowUnpaid, Unproven: true})
+	})
+}
+
+func TestAnOnlyNodeGetsNoPayoutCalledChangedAsAFact(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f, payout := startForgetful(t, 1000, rpc.Limits{}), client.Payout{ID: dated("May"), Rows: payroll().Rows[:2]}
 		_, err := f.payOut(payout)
 		must(t, err)
-		f.connectTo(f.altering(api.MethodRecords, func(result any) any {
-			result.(map[string]any)["records"] = []any{}
-			return result
-		}))
-		payout.DryRun = true
+		f.hideAtOnlyNode(isRow)
 		results, err := f.PayOut(f.ctx, f.AccountKeys[0], payout)
-		misled = err == nil && results[0].State == client.RowUnpaid
+		equal(t, results == nil && errors.Is(err, client.ErrPayoutChanged), true)
+		equal(t, strings.Contains(err.Error(), "or the nodes hide them"), true)
 	})
-	knownissue.Expect(t, "a paid row is called unpaid", misled)
 }
 
 func TestARowThatANodeDeniesIsNotCalledUnpaid(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"net"
 	"net/url"
 	"slices"
 	"strconv"
@@ -33,6 +34,8 @@ var (
 )
 
 const mostCalls = 1 << 20
+
+const tlsInternalError = 80
 
 // A large message may take long on a thin link. It is for the caller to notice when its bytes stop.
 var connLimits = socket.Limits{Message: 256 << 20, Backlog: 32 << 20, ReadPatience: time.Hour, WritePatience: time.Minute}
@@ -114,6 +117,8 @@ func dial(ctx context.Context, url string, config Config, subprotocols ...string
 	s, err := socket.Dial(ctx, config.DialContext, url, socket.Credentials{TLS: config.TLS, Token: config.Token}, connLimits, subprotocols...)
 	if refused, ok := errors.AsType[*socket.RefusedError](err); ok {
 		err = explainRefusal(refused)
+	} else if alert, ok := errors.AsType[*net.OpError](err); ok && alert.Op == "remote error" && alert.Err.Error() == tls.AlertError(tlsInternalError).Error() {
+		err = retry.CrowdedRefusal()
 	}
 	if err != nil {
 		return nil, fmt.Errorf("connecting to %s: %w", redact.URL(url), err)

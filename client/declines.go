@@ -14,11 +14,21 @@ type recentDeclines struct {
 	next uint8
 }
 
+func isWorthAnotherTry(declined *Receipt) bool {
+	return declined.Salt.MarksRequest() && declined.Reason != chain.AlreadyPaid
+}
+
 func (d *recentDeclines) note(r *Receipt) {
+	if isWorthAnotherTry(r) {
+		d.add(r.ID)
+	}
+}
+
+func (d *recentDeclines) add(id chain.ID) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if r.Salt.MarksRequest() && r.Reason != chain.AlreadyPaid {
-		d.ids[d.next] = r.ID
+	if !slices.Contains(d.ids[:], id) {
+		d.ids[d.next] = id
 		d.next++
 	}
 }

@@ -36,16 +36,16 @@ var errDenialInDoubt = errors.New("a node says that the key has no authority")
 
 // A denials follows the refusals of one purchase's sends for their key.
 type denials struct {
-	// first is when the present run of them began, and zero if the latest send was not denied.
-	first time.Time
+	// The present run of them lasts from first to latest. first is zero if the latest send was not denied.
+	first, latest time.Time
 	// open counts the sends that may have reached a lane, and are not known to be dropped.
 	open int
 }
 
 func (d *denials) running() bool { return !d.first.IsZero() }
 
-// weigh takes the result of a send. It returns nil unless that is a denial, and otherwise a *DeniedError, or errDenialInDoubt after a pause.
-func (d *denials) weigh(ctx context.Context, id chain.ID, result error) error {
+// weigh takes the result of a send. It returns nil unless that is a denial, and otherwise a *DeniedError or errDenialInDoubt.
+func (d *denials) weigh(id chain.ID, result error) error {
 	refusal, refused := errors.AsType[*api.Error](result)
 	if !refused || refusal.Code.Denial() == 0 {
 		if d.first = (time.Time{}); !refused || !refusal.Refused() {
@@ -53,17 +53,22 @@ func (d *denials) weigh(ctx context.Context, id chain.ID, result error) error {
 		}
 		return nil
 	}
-	if d.first.IsZero() {
-		d.first = time.Now()
+	if d.latest = time.Now(); d.first.IsZero() {
+		d.first = d.latest
 	}
-	if lasted := time.Since(d.first); lasted >= denialLastsAfterASend || lasted >= denialLasts && d.open == 0 {
+	if lasted := d.latest.Sub(d.first); lasted >= denialLastsAfterASend || lasted >= denialLasts && d.open == 0 {
 		return &DeniedError{ID: id, Reason: refusal.Code.Denial()}
 	}
-	wait.For(ctx, denialPause)
 	return errDenialInDoubt
 }
+
+// pause waits until it is time to send again.
+func (d *denials) pause(ctx context.Context) { wait.For(ctx, denialPause-time.Since(d.latest)) }
 
 func isDenied(err error) bool {
 	_, denied := errors.AsType[*DeniedError](err)
 	return denied
 }
+
+// isDenial includes one that is not believed yet.
+func isDenial(err error) bool { return isDenied(err) || errors.Is(err, errDenialInDoubt) }

@@ -1,8 +1,10 @@
 package client_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"kestrel/api"
 	"kestrel/chain"
@@ -25,4 +27,40 @@ func TestANodeThatPassesAPaymentOnCannotCallItDenied(t *testing.T) {
 			equal(t, f.has(cafe), 10)
 		})
 	}
+}
+
+func TestADeniedPurchaseHasAProvenAnswerAfterItsExpiry(t *testing.T) {
+	for nodes := 1; nodes <= 2; nodes++ {
+		memnet.Run(t, fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
+			f := startForgetful(t, 1000, rpc.Limits{})
+			// Beside a node that lacks the purchase's time, no denial lasts.
+			pruned := func(any) any { return api.Errorf(api.CodePruned, "") }
+			forgetful := f.alteringAt(f.altering(errorAnswers, pruned), api.MethodPayment, pruned)
+			f.connectTo([]string{f.Nodes[0].URL, forgetful}[:nodes]...)
+			purchase, err := f.Prepare(client.Order{Payer: f.Address(0), Payee: cafe, Amount: 10})
+			must(t, err)
+			time.Sleep(20 * time.Second)
+			_, err = f.Pay(f.ctx, client.OnBehalfOf(f.Address(0), f.AccountKeys[1]), purchase, chain.Final)
+			if !errors.Is(err, client.ErrExpired) {
+				t.Fatalf("got %v, want its expiry", err)
+			}
+		})
+	}
+}
+
+func TestAKeyIsDeniedSoonAfterAStaleNodeHasAcceptedItsSend(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := startForgetful(t, 1000, rpc.Limits{})
+		node, began := f.Nodes[0], time.Now()
+		f.connectTo(node.URL)
+		purchase, err := f.Prepare(client.Order{Payer: f.Address(0), Payee: cafe, Amount: 10})
+		must(t, err)
+		node.SetHealth(true, true)
+		time.AfterFunc(1500*time.Millisecond, func() { node.SetHealth(true, false) })
+		_, err = f.Pay(f.ctx, client.OnBehalfOf(f.Address(0), f.AccountKeys[1]), purchase, chain.Final)
+		if !errors.Is(err, chain.KeyUnknown) || time.Since(began) > 6*time.Second {
+			t.Errorf("got %v after %v", err, time.Since(began))
+		}
+		equal(t, f.has(cafe), 0)
+	})
 }

@@ -92,15 +92,15 @@ func closeLosers(greetings <-chan greeting, count int) {
 }
 
 // greetPatiently repeats greet for as long as the node, or a proxy before it, says to try later.
-// A first greeting that meets silence is repeated too, since a balancer may have chosen a dead server.
+// A silence is tried again too, unless it follows another: a balancer may have chosen a dead server, and a crowded node drops new connections.
 func (p *pool) greetPatiently(ctx context.Context, node int, putOff func()) (*link, error) {
 	giveUp, limited := ctx.Deadline()
 	if !limited {
 		giveUp = time.Now().Add(retry.ConnectPatience)
 	}
-	for refusals := 0; ; refusals++ {
+	for refusals, silent := 0, false; ; refusals++ {
 		l, err := p.greet(ctx, node, p.config.ahead, putOff)
-		if refusals == 0 && errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+		if silent = !silent && errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil && time.Now().Before(giveUp); silent {
 			continue
 		} else if !saysLater(err) {
 			return l, err
@@ -122,15 +122,6 @@ func (p *pool) dial(ctx context.Context, node int) (*link, error) {
 	return l, p.admit(ctx, l)
 }
 
-type spareKey struct{}
-
-// asSpare returns a context for work that the client can do without. The connections that it opens give way to others of the same token.
-func asSpare(ctx context.Context, spare bool) context.Context {
-	return context.WithValue(ctx, spareKey{}, spare)
-}
-
-func isSpare(ctx context.Context) bool { return ctx.Value(spareKey{}) == true }
-
 // greet connects to a node, and asks what it serves. It changes nothing in the client. It calls putOff before it waits out a rate.
 func (p *pool) greet(ctx context.Context, node int, ahead *chain.Payment, putOff func()) (*link, error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*p.config.Patience) // for up to four round trips
@@ -148,6 +139,7 @@ func (p *pool) greet(ctx context.Context, node int, ahead *chain.Payment, putOff
 		return nil, err
 	}
 	l := &link{Conn: conn, node: node, roundTrip: (uptime() - began) / handshakes(p.config.URLs[node]), askingEpochs: make(chan struct{}, 1)}
+	l.place.spare = isSpare(ctx)
 	return l, p.closeOnError(l, l.introduce(ctx, p.clock.read, ahead, putOff))
 }
 

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"kestrel/api"
+	"kestrel/chain"
 	"kestrel/internal/retry"
 )
 
@@ -26,12 +28,14 @@ import (
 // A Quiet subscription leaves a silent node within half a second while a request of [Client.NewRequest] is unpaid, and else within 600 ms.
 //
 // Events have no proofs: confirm a payment with Await before handing over goods.
-// While no current node is in reach it yields heartbeats with Stale set. So does any event that is two seconds old, because of a backlog, a slow link or a slow loop. A revocation lists
+// Once every node has failed, or none has been heard for two seconds, it yields a heartbeat with Stale set. So does any event that is two seconds old, because of a backlog, a slow link or a slow loop. A revocation lists
 // every receipt that this loop yielded and that it takes back; it is only Incomplete
 // if it reaches back to before the loop began.
 //
 // If every node says that it lacks what follows the cursor, it yields an api.EventReset together with [ErrReset], for the smallest gap
 // that any of them leaves. A loop that has dealt with the gap may go on. A node that is out of reach may have the events, so Follow waits for it.
+// It also yields a reset if a node has given it a cursor from which others break the sequence: two of them, or one for ten seconds.
+// Events may then come again.
 //
 // Without a Cursor or FromSeq it begins at the head of a current node, or if none is in reach, of the one that has got furthest.
 //
@@ -45,7 +49,10 @@ func (c *Client) Follow(ctx context.Context, params api.SubscribeParams) iter.Se
 func (c *Client) follow(ctx context.Context, params api.SubscribeParams, asks bool) iter.Seq2[api.Event, error] {
 	return func(yield func(api.Event, error) bool) {
 		f := &follower{tour: c.nodes.tour(), params: params, asks: asks, yield: yield, lookout: retry.NewLookout(len(c.nodes.links), params.Quiet), poll: retry.NewPoll(len(c.nodes.links))}
-		f.params = withNodesCursor(params)
+		f.params, f.heardAt = withNodesCursor(params), uptime()
+		ctx, end := context.WithCancel(ctx)
+		defer end()
+		f.end = end
 		defer func() { f.standby.close() }()
 		for {
 			err := f.visit(ctx)
@@ -67,7 +74,9 @@ func (c *Client) follow(ctx context.Context, params api.SubscribeParams, asks bo
 			if errors.Is(err, errLoopEnded) || ctx.Err() == nil && f.Laps() > 0 && !f.warn() {
 				return
 			}
-			if err := f.recover(ctx, err); err != nil {
+			if err := f.offline(func() error { return f.recover(ctx, err) }); errors.Is(err, errLoopEnded) {
+				return
+			} else if err != nil {
 				yield(api.Event{}, err)
 				return
 			}
@@ -88,6 +97,14 @@ var ErrReset = errors.New("the nodes' history does not go back to the cursor")
 // a current node has shown its chain to hold all that the cursor was told is locked, and that every other node has been tried, and none contradicts that.
 var ErrKept = fmt.Errorf("%w", ErrReset)
 
+// brokenTrail is an ErrReset with another cause.
+type brokenTrail struct{}
+
+func (brokenTrail) Error() string {
+	return "the nodes do not carry on from what one of them has told, so events may be missing or come again"
+}
+func (brokenTrail) Unwrap() error { return ErrReset }
+
 // ErrConflict means that a current node's chain contradicts what a subscription was told is locked or final, and that
 // no node in reach carries on from the cursor. The chain has forked, and the subscriber followed the side that was
 // abandoned. Payments that it took for final may have been undone, so ask again for each recent one by its id.
@@ -106,7 +123,7 @@ var (
 
 type follower struct {
 	tour
-	// params.Cursor is always that of the last event yielded.
+	// params.Cursor is that of the last event taken, or after a break that of the trail's checkpoint.
 	params  api.SubscribeParams
 	yield   func(api.Event, error) bool
 	trail   trail
@@ -117,6 +134,10 @@ type follower struct {
 	poll   retry.Poll
 	opened api.AsOf
 	stale  bool // as last yielded
+	// heardAt is the uptime at which the loop was done with the last event.
+	heardAt time.Duration
+	// end cancels the context of all that the follower does.
+	end context.CancelFunc
 	// contradicted says that a current node's chain contradicts the cursor, and that none has carried on from it since.
 	contradicted bool
 	// refusals counts the times that nodes have not accepted its token or its logins, since one last did.
@@ -130,42 +151,44 @@ type follower struct {
 // visit follows one node for as long as it serves. The connection is its own,
 // so a slow loop holds up nothing but this subscription.
 func (f *follower) visit(ctx context.Context) error {
-	began := uptime()
-	var shared *link
-	if f.asks {
-		var err error
-		if shared, err = f.nodes.link(ctx, f.Node); err != nil {
-			return err
-		}
-	}
-	l, err := f.connect(ctx)
-	if err != nil {
-		return err
-	}
-	defer l.Close()
 	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	events := make(chan api.Event, 16)
-	err = l.waitOutRate(ctx, func() error {
-		err := f.subscribe(ctx, l, events)
-		if isRateLimited(err) && uptime()-began > f.nodes.config.Patience && !f.warn() { // The chain goes on meanwhile.
-			return errLoopEnded
+	var l *link
+	defer func() {
+		if cancel(); l != nil {
+			l.Close()
 		}
+	}()
+	events := make(chan api.Event, 16)
+	err := f.offline(func() (err error) {
+		l, err = f.open(ctx, events)
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	if f.asks {
-		// The shared connection may have ended without a word, and then this one must make room. A refusal shows life too.
-		_ = shared.call(ctx, api.MethodStatus, nil, new(api.Status), f.nodes.dropAfterSilence(shared, 0, api.MethodStatus))
-		if err := shared.Err(); err != nil {
-			return err
-		}
-	}
 	f.report(nil)
 	f.lookout.Opened(f.Node, f.opened.Seq, uptime())
 	return f.listen(ctx, l, events)
+}
+
+// open subscribes at the follower's node. It returns any connection that it has made, even if it fails.
+func (f *follower) open(ctx context.Context, events chan<- api.Event) (_ *link, err error) {
+	var shared *link
+	if f.asks {
+		if shared, err = f.nodes.link(ctx, f.Node); err != nil {
+			return nil, err
+		}
+	}
+	l, err := f.connect(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := l.waitOutRate(ctx, func() error { return f.subscribe(ctx, l, events) }); err != nil || !f.asks {
+		return l, err
+	}
+	// The shared connection may have ended without a word, and then this one must make room. A refusal shows life too.
+	_ = shared.call(ctx, api.MethodStatus, nil, new(api.Status), f.nodes.dropAfterSilence(shared, 0, api.MethodStatus))
+	return l, shared.Err()
 }
 
 func (f *follower) report(err error) {
@@ -219,7 +242,7 @@ func (f *follower) listen(ctx context.Context, l *link, events chan api.Event) (
 				f.Node, err = seen.node, errMoved
 			}
 		case head := <-heads:
-			f.pace.Saw(head.asOf, head.asked)
+			f.pace.Saw(head.asOf, head.slot, head.asked)
 		case f.Node = <-moves:
 			err = errMoved
 		case <-silence.C:
@@ -227,7 +250,9 @@ func (f *follower) listen(ctx context.Context, l *link, events chan api.Event) (
 			if silence.Reset(left); left <= 0 {
 				lookout.GaveUp()
 				err = errSilent
-			} else if !f.warn() { // The chain goes on while the event arrives.
+			}
+		case <-f.warningDue():
+			if !f.warn() {
 				err = errLoopEnded
 			}
 		case <-l.Done():
@@ -247,7 +272,7 @@ func (f *follower) handle(ctx context.Context, l *link, event *api.Event, askHea
 		event.Conflict, event.Stale = true, true
 	}
 	f.noteBytes(l)
-	f.refreshLock(ctx, event)
+	f.refreshLock(ctx, l, event)
 	began := uptime()
 	if err := f.take(*event, askHead); err != nil {
 		return err // An event that was refused is no step forward.
@@ -289,12 +314,20 @@ const lockInterval = time.Minute
 
 // refreshLock verifies the node's latest final block now and then, beside the stream. Events have no
 // proofs, so a client that only follows would otherwise hold nothing that disproves an ordinary restart.
-func (f *follower) refreshLock(ctx context.Context, event *api.Event) {
+func (f *follower) refreshLock(ctx context.Context, l *link, event *api.Event) {
 	if event.Stale || uptime() < f.lockDue {
 		return
 	}
 	f.lockDue = uptime() + lockInterval
-	go f.nodes.fetchLock(context.WithoutCancel(ctx), f.Node) // it may outlast this visit, and ends within the client's patience
+	go func() {
+		// The shared connection outlasts this visit, but the token may have no place for it.
+		spare := asSpare(context.WithoutCancel(ctx), true)
+		if _, err := f.nodes.link(spare, l.node); err == nil {
+			f.nodes.fetchLock(spare, l.node)
+		} else if latest := new(api.Block); l.Call(ctx, api.MethodBlock, api.BlockParams{}, latest) == nil {
+			f.nodes.known.takeLock(latest)
+		}
+	}()
 }
 
 // scout reports how far a node has got, if it answers before the context ends.
@@ -312,6 +345,7 @@ func (p *pool) scout(ctx context.Context, node int, sightings chan<- sighting) {
 // A head is how far the followed node had got at some time after the uptime asked.
 type head struct {
 	asOf  api.AsOf
+	slot  chain.Slot
 	asked time.Duration
 }
 
@@ -320,17 +354,18 @@ func (l *link) tellHead(ctx context.Context, heads chan<- head) {
 	var status api.Status
 	if asked := uptime(); l.Call(ctx, api.MethodStatus, nil, &status) == nil {
 		select {
-		case heads <- head{status.AsOf, asked}:
+		case heads <- head{status.AsOf, status.Slot, asked}:
 		case <-ctx.Done():
 		}
 	}
 }
 
 func (f *follower) subscribe(ctx context.Context, l *link, events chan<- api.Event) error {
+	asked := uptime()
 	opened, err := f.nodes.subscribe(ctx, l, f.params, events)
 	if err == nil {
 		f.refusals = 0
-		f.pace.Opened(opened.AsOf, uptime())
+		f.pace.Opened(opened.AsOf, opened.Slot, asked)
 	} else if IsForbidden(err) {
 		f.refusals++
 	}
@@ -352,7 +387,14 @@ func (f *follower) take(event api.Event, askHead func()) error {
 	if err := f.objection(&event); err != nil {
 		return err
 	}
-	if err := f.trail.extend(&event, f.nodes.name(f.Node)); err != nil {
+	switch err := f.trail.extend(&event, f.nodes.name(f.Node)); {
+	case errors.Is(err, errNoNews):
+		f.params.Cursor = event.Cursor
+		return nil
+	case errors.Is(err, errOutweighed):
+		return f.beginAnew(event)
+	case err != nil:
+		f.params.Cursor = cmp.Or(f.trail.checkpoint.cursor, f.params.Cursor)
 		return err
 	}
 	if f.poll.Clear(); !event.Stale {
@@ -364,6 +406,9 @@ func (f *follower) take(event api.Event, askHead func()) error {
 	reached := max(f.trail.head.Seq, f.trail.locked) // A trail that began at a cursor may hear of locks first.
 	if event.Type == api.EventHeartbeat {            // A quiet trail has no head until its first receipt.
 		reached = event.Position.Seq
+	}
+	if event.Type == api.EventPartial {
+		f.pace.Dated(event.Position, event.Slot)
 	}
 	old, ask := f.pace.Heard(reached, event.Stale, uptime())
 	if ask {
@@ -385,7 +430,20 @@ func (f *follower) take(event api.Event, askHead func()) error {
 	if !f.yield(event, gap) {
 		return errLoopEnded
 	}
+	f.heardAt = uptime()
 	return nil
+}
+
+// beginAnew yields the reset with which the trail has given in, and subscribes again from its cursor.
+func (f *follower) beginAnew(reset api.Event) error {
+	reset.Cursor = cmp.Or(reset.Cursor, f.params.Cursor)
+	f.params.Cursor, f.stale = reset.Cursor, reset.Stale
+	f.poll.Clear()
+	if !f.yield(reset, brokenTrail{}) {
+		return errLoopEnded
+	}
+	f.heardAt = uptime()
+	return errMoved
 }
 
 // objection returns why to leave the node instead of yielding its event, if there is a reason.
@@ -415,15 +473,6 @@ func (f *follower) objection(event *api.Event) error {
 	default:
 		return ErrStale
 	}
-}
-
-// warn tells the loop, once, that it is no longer hearing from the chain.
-func (f *follower) warn() (goOn bool) {
-	if f.stale {
-		return true
-	}
-	f.stale = true
-	return f.yield(api.Event{Type: api.EventHeartbeat, Position: f.trail.head, Cursor: cursorFor(f.params), Stale: true}, nil)
 }
 
 // fromSeq begins a cursor that stands for FromSeq, until a node has given one.

@@ -163,6 +163,56 @@ func TestAResetListsTheReceiptsThatItLeavesInDoubt(t *testing.T) {
 	})
 }
 
+// lyingOnce connects to a node that alters or omits the first event of a type and seq, and to so many honest ones.
+func (f *fixture) lyingOnce(about string, honest int, lie func(event map[string]any) any) {
+	var lied atomic.Bool
+	liar := f.altering(events, func(result any) any {
+		event := result.(map[string]any)
+		if fmt.Sprint(event["type"], " ", event["position"].(map[string]any)["seq"]) == about && !lied.Swap(true) {
+			return lie(event)
+		}
+		return event
+	})
+	f.connectTo(append([]string{liar}, f.twoHonestNodes()[:honest]...)...)
+}
+
+func withHonestNodes(t *testing.T, test func(f *fixture, honest int)) {
+	for honest := range 3 {
+		t.Run(fmt.Sprint(honest, " honest"), func(t *testing.T) {
+			memnet.Test(t, func(t *testing.T) { test(start(t, 1), honest) })
+		})
+	}
+}
+
+func TestFollowGoesBackForAnEventThatALocksCursorHid(t *testing.T) {
+	withHonestNodes(t, func(f *fixture, honest int) {
+		f.lyingOnce("partial 2", honest, func(map[string]any) any { return omitted{} })
+		f.Nodes[0].Propose(f.Purchase(0, 1, 1))
+		f.Nodes[0].Propose(f.Purchase(0, 1, 2))
+		expect := f.follow(api.SubscribeParams{FromSeq: 1})
+		expect("partial 1 [1]")
+		f.Nodes[0].LockAt(1)
+		expect("locked 1")
+		f.Nodes[0].Finalize(f.Purchase(0, 1, 3))
+		expect("partial 2 [2], partial 3 [3], locked 3, final 3")
+	})
+}
+
+func TestFollowTellsOfABreakThatGoingBackDoesNotMend(t *testing.T) {
+	withHonestNodes(t, func(f *fixture, honest int) {
+		f.lyingOnce("partial 1", honest, func(event map[string]any) any {
+			event["position"].(map[string]any)["seq"] = 900
+			return event
+		})
+		f.Nodes[0].Propose(f.Purchase(0, 1, 1))
+		f.Nodes[0].Propose(f.Purchase(0, 1, 2))
+		expect := f.follow(api.SubscribeParams{FromSeq: 1})
+		expect("partial 900 [1], reset 2 [1], partial 2 [2]")
+		f.Nodes[0].Finalize()
+		expect("partial 3, locked 3, final 3")
+	})
+}
+
 func TestFollowingNoAccountsShowsNobodysReceipts(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		f := start(t, 1)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kestrel/internal/retry"
+	"kestrel/internal/wait"
 )
 
 var errHedged = errors.New("the node was unusually slow")
@@ -16,20 +17,40 @@ func uptime() time.Duration { return time.Since(processStart) }
 // orHedge waits for a stage that began at the given uptime. If that takes unusually long and
 // the budget allows, it ends the wait with errHedged, and the pursuit is then at its next node.
 func (p *pursuit) orHedge(ctx context.Context, stage retry.Stage, began time.Duration, await func(context.Context) error) error {
-	limit, hedging := p.HedgeAfter(stage)
-	if !hedging || p.tooLate {
+	limit, _ := p.HedgeAfter(stage)
+	return p.orHedgeAt(ctx, stage, began+limit, func(context.Context) bool { return true }, await)
+}
+
+// orHedgeSend is orHedge for an acceptance. It leaves a node sooner if that does not even tell its status, unless a hedge would cost a prompt.
+func (p *pursuit) orHedgeSend(ctx context.Context, l *link, await func(context.Context) error) error {
+	sentAt, answered := p.sentAt, l.traffic().answered
+	ask, limit, sooner := p.HedgeSilenceAfter(l.roundTrip)
+	if _, signed := p.key.(presigned); !sooner || !signed && mayPrompt(p.key) {
+		return p.orHedge(ctx, retry.Acceptance, sentAt, await)
+	}
+	usual, _ := p.HedgeAfter(retry.Acceptance)
+	isOverdue := func(ctx context.Context) bool {
+		p.nodes.glanceAt(l, uptime())
+		return wait.For(ctx, limit-ask) && (l.traffic().answered == answered || wait.For(ctx, sentAt+usual-uptime()))
+	}
+	return p.orHedgeAt(ctx, retry.Acceptance, sentAt+ask, isOverdue, await)
+}
+
+// orHedgeAt calls isOverdue at an uptime, if the wait has not ended. That may take its time, until its context ends with the wait.
+func (p *pursuit) orHedgeAt(ctx context.Context, stage retry.Stage, at time.Duration, isOverdue func(context.Context) bool, await func(context.Context) error) error {
+	if _, hedging := p.HedgeAfter(stage); !hedging || p.tooLate {
 		return await(ctx)
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
 	hedged := make(chan bool, 1)
-	overdue := time.AfterFunc(began+limit-uptime(), func() {
-		moved := p.Hedge(stage, uptime())
+	overdue := time.AfterFunc(at-uptime(), func() {
+		moved := isOverdue(ctx) && p.Hedge(stage, uptime())
 		if hedged <- moved; moved {
 			cancel(errHedged)
 		}
 	})
-	if err := await(ctx); overdue.Stop() || !<-hedged {
+	err := await(ctx)
+	if cancel(nil); overdue.Stop() || !<-hedged {
 		return err
 	}
 	return errHedged // Whatever came of the wait, the pursuit has moved on.

@@ -142,3 +142,24 @@ func TestOneRefusalAsOverloadedCostsNoPause(t *testing.T) {
 		must(t, err)
 	})
 }
+
+func TestANewClientLeavesAFrozenNodeSoonerThanASlowLane(t *testing.T) {
+	for want, frozen := range map[time.Duration]bool{50 * time.Millisecond: true, 250 * time.Millisecond: false} {
+		memnet.Run(t, want.String(), func(t *testing.T) {
+			f := start(t, 2)
+			cord := rpctest.NewCord(f.ctx, f.net, f.Nodes[0].URL)
+			f.reconnect(client.Config{URLs: []string{cord.URL, f.Nodes[1].URL}})
+			f.Run()
+			purchase, hedgedAt := f.prepare(1, 0), make(chan time.Time, 9)
+			f.Nodes[0].Intercept(func(*chain.Payment, reply) {})
+			f.Nodes[1].Intercept(func(p *chain.Payment, r reply) { hedgedAt <- time.Now(); f.Accept(p, r) })
+			if frozen {
+				cord.Cut()
+			}
+			began := time.Now()
+			_, err := f.pay(purchase, chain.Provisional)
+			must(t, err)
+			equal(t, (<-hedgedAt).Sub(began).Round(10*time.Millisecond), want)
+		})
+	}
+}

@@ -76,6 +76,8 @@ type HistoryQuery struct {
 	Reference *string
 	// OldestFirst reverses the order.
 	OldestFirst bool
+	// Part is as in [Days].
+	Part bool
 }
 
 // Status returns the index's chain, the accounts that it holds, and how current it is.
@@ -113,6 +115,7 @@ func (x *Index) History(ctx context.Context, account chain.Address, query Histor
 		p.add("reference", true, *query.Reference)
 	}
 	p.add("order", query.OldestFirst, "asc")
+	p.add("part", query.Part, "true")
 	return ask[api.PaymentPage](ctx, x, http.MethodGet, "/v1/accounts/"+account.String()+"/payments"+p.String(), nil)
 }
 
@@ -166,10 +169,14 @@ type Days struct {
 	From, To string
 	// Zone says where midnight falls, such as "Europe/Berlin". The default is UTC.
 	Zone string
+	// Part asks an index of a share for its part of an account that is spread over all shares. The parts add up to the whole.
+	Part bool
 }
 
 func (d Days) parameters() parameters {
-	return parameters{"from": {d.From}, "to": {d.To}, "tz": {cmp.Or(d.Zone, "UTC")}}
+	p := parameters{"from": {d.From}, "to": {d.To}, "tz": {cmp.Or(d.Zone, "UTC")}}
+	p.add("part", d.Part, "true")
+	return p
 }
 
 // DailyTotals adds up an account's final payments for each day. A day's totals can still grow until it is Complete.

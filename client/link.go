@@ -33,6 +33,10 @@ type link struct {
 	// final is the anchor of the latest final block that the node has given.
 	final       atomic.Pointer[chain.Anchor]
 	askingFinal singleFlight
+	place       place
+	// glance is the latest answer to glanceAt, and glancing says that another is awaited.
+	glance   atomic.Pointer[glance]
+	glancing atomic.Bool
 	// sentAhead is set until a pursuit has taken it over.
 	sentAhead atomic.Pointer[sendAhead]
 }

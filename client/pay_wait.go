@@ -56,7 +56,7 @@ func (p *pursuit) question(level chain.Level, proof bool) api.PaymentParams {
 		// No node is current. Waiting at them, in place of pausing between laps, brings a revocation sooner.
 		question.WhileStale, hold = true, holdFor/time.Duration(len(p.nodes.links))
 	}
-	if p.denials.running() && p.executed == 0 {
+	if p.denials.running() && p.executed == 0 && !p.tooLate {
 		hold = 0
 	}
 	question.TimeoutMS = max(int(hold.Milliseconds()), 1)

@@ -46,10 +46,16 @@ type PayoutRow struct {
 // A RowResult says what became of a row.
 type RowResult struct {
 	State RowState `json:"state"`
-	// ID is that of the purchase that was paid, declined or left undecided. It is zero if another run paid the row, and that run's purchase could not be confirmed.
+	// ID is that of the purchase that was paid, declined or left undecided. It is zero if the row is paid, but the purchase could not be confirmed, which may then be another run's.
 	ID chain.ID `json:"id,omitzero"`
 	// Reason says why it was declined. An undecided row has one if another run could still pay it.
 	Reason chain.Reason `json:"reason,omitzero"`
+	// Unproven says that a dry run has the state on the word of two nodes, or of the client's only one. No read can prove a row unpaid,
+	// so pay it only under the same id.
+	Unproven bool `json:"unproven,omitzero"`
+	// IDUnproven says that the row is proven to be paid, but that its ID is the word of two nodes, or of the client's only one.
+	// That is usual above 256 rows. [Client.Await] proves it.
+	IDUnproven bool `json:"id_unproven,omitzero"`
 }
 
 // A RowState says how far a row has got. Another run tries again whatever is not paid.
@@ -76,9 +82,10 @@ var ErrPayoutIncomplete = errors.New("the payout is incomplete")
 // remembers the paid rows, so it is safe to call again after any error or crash, from any machine, and twice at once.
 // If two calls at once have different rows, one of them stops.
 //
-// Without an error, all rows are paid and final. With or without one, the validators' keys prove each result that is paid or declined.
+// Without an error, all rows are paid and final. With or without one, the validators' keys prove each result that is paid or declined,
+// and its ID unless that is marked IDUnproven.
 // If other calls' rows can be proven in no cheaper way, it sends them again, and the ledger declines them as already paid.
-// A dry run cannot do that, so it is a preview: what it cannot prove is the word of two nodes, or of the client's only one.
+// A dry run cannot do that, so it is a preview, and marks what it cannot prove as Unproven.
 // If it returns no results it has paid nothing: see [ErrPayoutDate], [ErrPayoutClosed], [ErrPayoutChanged], [ErrPayoutFunds], [DeniedError] and [RowError].
 // Otherwise there is one for each row, and an error wraps [ErrPayoutIncomplete].
 func (c *Client) PayOut(ctx context.Context, key Signer, payout Payout) ([]RowResult, error) {
@@ -89,6 +96,9 @@ func (c *Client) PayOut(ctx context.Context, key Signer, payout Payout) ([]RowRe
 	} else if err != nil {
 		return nil, err
 	} else if payout.DryRun {
+		for i, result := range run.results {
+			run.results[i].Unproven = result.Unproven || !result.State.IsPaid()
+		}
 		return run.results, nil
 	}
 	run.provesRows = c.nodes.limited.Load()

@@ -9,7 +9,7 @@ import (
 	"kestrel/chain"
 )
 
-// ErrPayoutDate refuses a new payout whose id has no date, or one that is over [chain.PayoutLead] ahead. Nothing has been paid under that id.
+// ErrPayoutDate refuses a new payout whose id has no date, or one that is over [chain.PayoutLead] ahead. Unless it is a dry run's, that proves that nothing has been paid under the id.
 var ErrPayoutDate = errors.New("a new payout's id needs a date that is at most 31 days ahead, as in salaries-2027-01 or wages-2027-01-15")
 
 // cleanID cleans the run's id, unless a payout began under it as it is. Version 0.2.0 took any.
@@ -44,7 +44,7 @@ func (r *payoutRun) checkDate(ctx context.Context) error {
 	case err != nil || !r.isDated() || r.names[0].Day.Allows(now):
 		return err
 	case r.DryRun:
-		return r.refuseDate(now)
+		return fmt.Errorf("%w. A dry run cannot prove that the payout has not begun, so run it for real before you change the id", r.refuseDate(now))
 	}
 	if err := r.nameList(ctx); err != nil {
 		return err

@@ -16,8 +16,9 @@ import (
 var (
 	// ErrPayoutClosed means that the id's date is over [chain.PayoutLifetime] ago, or for a payout from before version 5, its first row. It can never pay again.
 	ErrPayoutClosed = errors.New("the payout is closed")
-	// ErrPayoutChanged means that what was paid under the id is not among these rows, so one of them may be the same payment again.
-	ErrPayoutChanged = errors.New("the rows differ from those that were paid under this id")
+	// ErrPayoutChanged means that rows were paid under the id which the nodes do not find among these, so one of these may be the same payment again.
+	// That has no proof: the nodes could be hiding them.
+	ErrPayoutChanged = errors.New("the nodes do not find all the rows that were paid under this id among these")
 	// ErrPayoutFunds means that the account is frozen, or cannot afford the rows and the reserve for their records.
 	ErrPayoutFunds = errors.New("the payer has too little")
 )
@@ -156,9 +157,11 @@ func (r *payoutRun) recallEarlierRuns(ctx context.Context) (chain.PayoutState, e
 	state = chain.ReadPayoutState(&record)
 	closed := found.Proof != nil && !found.Proof.Headers[0].Slot.Start().Before(state.Closes.Time())
 	if !closed {
-		if closed, err = r.hasPassed(ctx, state.Closes.Time()); err != nil {
+		now, err := r.time.provenNow(ctx)
+		if err != nil {
 			return state, fmt.Errorf("checking the chain's time: %w", err)
 		}
+		closed = !now.Before(state.Closes.Time())
 	}
 	if closed {
 		return state, closedPayout(state)
@@ -177,7 +180,7 @@ func (r *payoutRun) recallRows(ctx context.Context, state chain.PayoutState, rea
 		return err
 	}
 	if rows, total := r.paid(); rows < int(state.Rows) {
-		return fmt.Errorf("%w: %d paid rows, for %v, are missing or have another address, amount or reference", ErrPayoutChanged, int(state.Rows)-rows, state.Total-total)
+		return fmt.Errorf("%w: %d paid rows, for %v, are missing or have another address, amount or reference, or the nodes hide them", ErrPayoutChanged, int(state.Rows)-rows, state.Total-total)
 	}
 	return nil
 }

@@ -64,16 +64,18 @@ func (r *payoutRun) doubtUnproven(err error) error {
 	return fmt.Errorf("proving it: %w", err)
 }
 
-// proveIDs follows the proof of all rows at once, which does not say by which purchases other runs paid. It drops the ids that it cannot confirm.
+// proveIDs follows the proof of all rows at once, which does not say by which purchases they were paid: a node may have called
+// this run's decline paid. It drops the ids that it cannot confirm. The rows are paid all the same.
 func (r *payoutRun) proveIDs(ctx context.Context) {
-	for _, i := range r.unproven() {
-		r.proven[i] = r.results[i].State == RowPaid
+	if rows := r.unproven(); len(rows) > mostRowsProven {
+		_ = r.confirmByRecords(ctx, rows)
+		for _, i := range r.unproven() {
+			if r.results[i].State == RowAlreadyPaid { // Old receipts are not worth a proof each.
+				r.proven[i], r.results[i].ID = true, chain.ID{}
+			}
+		}
 	}
-	if others := r.unproven(); len(others) > mostRowsProven {
-		_ = r.confirmByRecords(ctx, others) // The rows are paid all the same.
-	} else {
-		_ = r.proveEach(ctx, r.confirmByRecords)
-	}
+	_ = r.proveEach(ctx, r.confirmByRecords)
 	for _, i := range r.unproven() {
 		r.results[i].ID = chain.ID{}
 	}
@@ -187,6 +189,7 @@ func (r *payoutRun) confirmByRecords(ctx context.Context, rows []int) error {
 			if r.proven[i] = ids[i] == r.results[i].ID; !r.proven[i] {
 				return fmt.Errorf("%w: only one node calls row %d paid", chain.ErrProof, i+1)
 			}
+			r.results[i].Unproven, r.results[i].IDUnproven = r.DryRun, !r.DryRun
 		}
 		r.noteCheck()
 	}

@@ -114,7 +114,7 @@ func (p *pool) link(ctx context.Context, node int) (*link, error) {
 	p.mu.Lock()
 	if l := p.links[node]; l != nil && l.Err() == nil {
 		p.mu.Unlock()
-		return l, nil
+		return l.useFor(ctx), nil
 	}
 	dial := p.dials[node].join(p.open, func(open context.Context) error { return p.relink(asSpare(open, isSpare(ctx)), node) })
 	p.mu.Unlock()
@@ -122,8 +122,9 @@ func (p *pool) link(ctx context.Context, node int) (*link, error) {
 		return nil, err
 	}
 	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.links[node], nil
+	l := p.links[node]
+	p.mu.Unlock()
+	return l.useFor(ctx), nil
 }
 
 func (p *pool) relink(ctx context.Context, node int) error {
@@ -168,7 +169,7 @@ func (p *pool) noteSlowness(node int, asOf api.AsOf) {
 // recall asks in the background whether the nearer nodes that did not answer are back.
 func (p *pool) recall() {
 	for _, node := range p.advisor.Recall(uptime()) {
-		go p.status(p.open, node) //nolint:errcheck // An answer is noted on its way.
+		go p.status(asSpare(p.open, true), node) //nolint:errcheck // An answer is noted on its way.
 	}
 }
 

@@ -47,6 +47,10 @@ var errRefundByHand = errors.New("a refund cannot be paid as a purchase, which w
 // indexPoll is the pause before asking an index again that is behind.
 const indexPoll = 100 * time.Millisecond
 
+// mostResent is how often an attempt that the ledger found out of date is made again on the same tally, before the index is blamed.
+// The tally may have been early, and not old: a revocation can put the refund that it builds on after the attempt.
+const mostResent = 2
+
 // errRefundAgain means that an attempt has moved no money, and that the next may.
 var errRefundAgain = errors.New("the refund must be made again")
 
@@ -141,9 +145,10 @@ type refunder struct {
 	proves   bool
 	prover   paymentProver
 	unproven error
-	// overtaken is the last attempt that the ledger found out of date, at the seq overtakenAt.
+	// overtaken is the last attempt that the ledger found out of date, at the seq overtakenAt. It has been sent again so many times.
 	overtaken   chain.RefundSwap
 	overtakenAt uint64
+	resent      int
 	// fence is what the next attempt names, or zero if that has to be read.
 	fence chain.Fence
 	patience
@@ -204,7 +209,11 @@ func (r *refunder) prepare(ctx context.Context, state *refundState, amount chain
 		if state.asOf.Locked < r.overtakenAt && r.overtakenAt <= state.asOf.Seq {
 			return Purchase{}, errRefundAgain // The index may be on a branch that is about to be revoked.
 		}
-		return Purchase{}, r.lacksRefunds()
+		if r.resent++; r.resent > mostResent {
+			return Purchase{}, r.lacksRefunds()
+		}
+	} else {
+		r.resent = 0
 	}
 	purchase.Purchase, err = purchase.WithRefundFence(r.fence)
 	return purchase, err

@@ -83,9 +83,11 @@ func (r *refunder) checkRefundsHeld(ctx context.Context) error {
 	if r.received == r.original.Total() { // The payment has no other party.
 		return nil
 	}
-	err := r.checkAccountHeld(ctx, &r.status, r.payee)
-	if err != nil && r.checkAccountHeld(ctx, &r.status, r.original.Source()) == nil {
-		return nil
+	_, err := r.heldSince(ctx, &r.status, r.payee)
+	if err != nil {
+		if _, ofPayer := r.heldSince(ctx, &r.status, r.original.Source()); ofPayer == nil {
+			return nil
+		}
 	}
 	return err
 }

@@ -93,18 +93,20 @@ func notFound(err error) *api.IndexAsOf {
 
 // checkHeld fails if the index would lack the payment even if it had been made.
 func (r *refundable) checkHeld(ctx context.Context, status *api.IndexStatus, asOf *api.IndexAsOf) error {
-	if expiry := r.id.Expiry(); asOf.Since != 0 && (expiry == chain.Never || asOf.Since > api.TimeOf(expiry.FirstSlot())) {
-		return &api.IndexError{Reason: api.IndexNotHeld, Message: fmt.Sprintf("the payment may have been made before %s, where this index begins", asOf.Since.Time().Format(time.RFC3339))}
+	since, err := r.heldSince(ctx, status, r.payee)
+	if expiry, since := r.id.Expiry(), max(since, asOf.Since); since != 0 && (expiry == chain.Never || since > api.TimeOf(expiry.FirstSlot())) {
+		return &api.IndexError{Reason: api.IndexNotHeld, Message: fmt.Sprintf("the payment may have been made before %s, where this index begins", since.Time().Format(time.RFC3339))}
 	}
-	return r.checkAccountHeld(ctx, status, r.payee)
+	return err
 }
 
-func (r *refundable) checkAccountHeld(ctx context.Context, status *api.IndexStatus, account chain.Address) error {
-	if !status.Limited && status.Scope.Share == nil && len(status.Scope.Accounts) == 0 {
-		return nil
+// heldSince fails unless the index shows an account. A newcomer to a home is held for less long than the rest.
+func (r *refundable) heldSince(ctx context.Context, status *api.IndexStatus, account chain.Address) (api.Timestamp, error) {
+	if !status.Limited && status.Scope.IsAll() {
+		return 0, nil
 	}
-	_, err := r.index.History(ctx, account, HistoryQuery{Query: Query{Limit: 1}}) // It refuses an account that it does not show.
-	return err
+	page, err := r.index.History(ctx, account, HistoryQuery{Query: Query{Limit: 1}})
+	return page.AsOf.Since, err
 }
 
 func (r *refundable) checkOriginal(isRefund bool) error {

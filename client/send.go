@@ -30,17 +30,22 @@ func (c *Conn) Send(id chain.ID, payment []byte, reply func(*api.Payment, error)
 
 // BackedUp reports whether the node or the way to it is not keeping up with this connection's sends, so that
 // a further one would wait more than 300 ms longer than usual. A new purchase is then better sent through another validator.
-func (c *Conn) BackedUp() bool {
+func (c *Conn) BackedUp() bool { return c.backedUp(false) }
+
+// BackedUpForRepeats is BackedUp for a purchase that has been refused before. It says so sooner, which leaves room for new ones.
+func (c *Conn) BackedUpForRepeats() bool { return c.backedUp(true) }
+
+func (c *Conn) backedUp(repeat bool) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.backlog.Room(0, uptime()) == retry.BackedUp
+	return c.backlog.Room(0, repeat, uptime()) == retry.BackedUp
 }
 
 // reserve keeps a place for a send that is still to be signed, if there is room. The caller must then release it.
-func (c *Conn) reserve() retry.Room {
+func (c *Conn) reserve(repeat bool) retry.Room {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	room := c.backlog.Room(c.reserved, uptime())
+	room := c.backlog.Room(c.reserved, repeat, uptime())
 	if room == retry.Free {
 		c.reserved++
 	}

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
@@ -104,4 +105,32 @@ func TestFollowGoesToItsStandbyWhenItsNodeFailsAndTheNextIsSilent(t *testing.T) 
 			}
 		}
 	})
+}
+
+func TestFollowSaysStaleTwoSecondsAfterAllNodesFallSilent(t *testing.T) {
+	for _, nodes := range []int{1, 2, 5} {
+		for _, quiet := range []bool{false, true} {
+			memnet.Run(t, fmt.Sprint(nodes, " nodes, quiet ", quiet), func(t *testing.T) {
+				f := start(t, 1)
+				f.Run()
+				var urls []string
+				for range nodes {
+					cord := rpctest.NewCord(f.ctx, f.net, f.Nodes[0].URL)
+					urls = append(urls, cord.URL)
+					time.AfterFunc(5*time.Second, cord.Cut)
+				}
+				f.connectTo(urls...)
+				began, last := time.Now(), time.Now()
+				for event, err := range f.Follow(f.ctx, api.SubscribeParams{Accounts: []chain.Address{cafe}, Quiet: quiet}) {
+					if must(t, err); event.Stale && time.Since(began) > time.Second {
+						break
+					}
+					last = time.Now()
+				}
+				if time.Since(began) < 5*time.Second || time.Since(last) > 2*time.Second {
+					t.Errorf("the loop ended after %v, and %v after the last event", time.Since(began), time.Since(last))
+				}
+			})
+		}
+	}
 }

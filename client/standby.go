@@ -38,9 +38,10 @@ func (f *follower) connect(ctx context.Context) (*link, error) {
 	second := f.standby
 	f.standby = nil
 	if l := second.handOver(f.Node); l != nil {
-		return l, nil
+		return l.useFor(ctx), nil
 	}
 	second.close()
+	f.nodes.offerPlace(f.Node)
 	return f.nodes.dial(ctx, f.Node)
 }
 

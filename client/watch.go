@@ -98,7 +98,7 @@ func (w *watch) run(ctx context.Context) {
 }
 
 func (w *watch) ask(ctx context.Context, node int) {
-	status, err := w.nodes.status(ctx, node)
+	status, err := w.nodes.status(asSpare(ctx, true), node)
 	if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Data.AsOf != nil {
 		w.nodes.watches[node].heard(refusal.Data.AsOf.Seq)
 	}

@@ -1,6 +1,17 @@
 # Prometheus alert rules. They expect each node's /metrics to be scraped every 15 s or less,
 # under the jobs kestrel-validator, kestrel-reader and kestrel-index. The first needs only your own validators.
-# docs/operating.md says what to do, and alerts_test.yml tests each rule.
+# docs/operating.md says what to do, and alerts_test.yml tests each rule. Prometheus needs settings like these:
+#
+#   global: {scrape_interval: 15s}
+#   rule_files: [alerts.yml]
+#   scrape_configs:
+#     - job_name: kestrel-validator
+#       static_configs: [{targets: [v0.example.com:9740]}]
+#     - job_name: kestrel-reader
+#       static_configs: [{targets: [r0.example.com:9740]}]
+#     - job_name: kestrel-index
+#       authorization: {credentials_file: staff.token}
+#       static_configs: [{targets: [127.0.0.1:7600]}]
 groups:
   - name: kestrel-chain
     rules:

@@ -1,4 +1,4 @@
-// These tests hold the structure that docs/architecture.md describes. They read
+// These tests hold the structure that README.md describes. They read
 // the source, for every platform, and leave out test files.
 package internal_test
 
@@ -42,7 +42,7 @@ var layers = map[string][]string{
 	"internal/transport":   {"chain", "internal/wait", "internal/limit", "internal/dial"},
 	"client":               {"chain", "api", "internal/wait", "internal/redact", "internal/retry", "internal/verdict", "internal/clienttrace", "internal/transport", "internal/dial", "internal/state/keyfile", "internal/state/fsync", "internal/apdu"},
 	"internal/node":        {"chain", "api", "internal/apischema", "internal/state", "internal/protocol", "internal/wait", "internal/limit", "internal/redact", "internal/access", "internal/suspend", "internal/version", "internal/transport", "client", "internal/dial"},
-	"internal/index":       {"chain", "api", "internal/apischema", "internal/wait", "internal/limit", "internal/redact", "internal/access", "internal/suspend", "internal/version", "internal/retry", "client", "internal/dial"},
+	"internal/index":       {"chain", "api", "internal/state/slicing", "internal/apischema", "internal/wait", "internal/limit", "internal/redact", "internal/access", "internal/suspend", "internal/version", "internal/retry", "client", "internal/dial"},
 	"internal/lab":         {"chain", "api", "internal/textfile", "internal/state", "internal/protocol", "internal/wait", "internal/access", "internal/transport", "internal/retry", "internal/clienttrace", "client", "internal/node", "internal/index", "web", "maps", "scenarios"},
 	"internal/cli":         {"chain", "api", "internal/textfile", "internal/table", "internal/state", "internal/protocol", "internal/wait", "internal/redact", "internal/access", "internal/version", "internal/transport", "internal/retry", "client", "internal/hsm", "internal/node", "internal/index", "web", "internal/dial"},
 	"cmd":                  {"chain", "api", "internal", "client", "web"},
@@ -180,14 +180,14 @@ func TestTheClientExposesNothingInternal(t *testing.T) {
 	}
 }
 
-func TestTheArchitectureNamesEveryInternalPackage(t *testing.T) {
-	page, err := os.ReadFile("../docs/architecture.md")
+func TestTheMapNamesEveryInternalPackage(t *testing.T) {
+	page, err := os.ReadFile("README.md")
 	if err != nil {
 		t.Fatal(err)
 	}
 	for _, f := range sources(t, "internal") {
 		if name := f.syntax.Name.Name; !regexp.MustCompile(`(?m)^\| [^|]*[/\x60]` + name + `\x60`).Match(page) {
-			t.Errorf("no table in docs/architecture.md has the package of %s", f.path)
+			t.Errorf("no table in internal/README.md has the package of %s", f.path)
 		}
 	}
 }

@@ -1,4 +1,4 @@
-// These tests hold the diagram in docs/architecture.md, of which part of a validator's core may influence which.
+// These tests hold the diagram in README.md, of which part of a validator's core may influence which.
 package internal_test
 
 import (

@@ -18,6 +18,8 @@ var (
 	notInAnchors    = regexp.MustCompile(`[^\pL\pN_ -]`)
 	// pageOfTheManual is how code, messages and alert rules name a page.
 	pageOfTheManual = regexp.MustCompile(`\bdocs/[\w-]+\.md(#[\w-]+)?`)
+	// sectionOfTheManual is how messages name a heading.
+	sectionOfTheManual = regexp.MustCompile(`'([A-Z][^'\n]+)' in (docs/[\w-]+\.md)`)
 )
 
 func TestLinksLeadToPagesAndHeadingsThatExist(t *testing.T) {
@@ -34,6 +36,9 @@ func TestLinksLeadToPagesAndHeadingsThatExist(t *testing.T) {
 		if filepath.Ext(path) != ".md" {
 			for _, page := range pageOfTheManual.FindAllString(string(text), -1) {
 				checkLink(t, path, root, page)
+			}
+			for _, section := range sectionOfTheManual.FindAllStringSubmatch(string(text), -1) {
+				checkLink(t, path, root, section[2]+"#"+anchorsOf("# " + section[1])[0])
 			}
 			return err
 		}

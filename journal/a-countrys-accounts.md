@@ -1,5 +1,7 @@
 # 300 million accounts
 
+> Area: speed. At 300 million accounts, checkpoints are patches to shared extents, loading and replay use all cores, and a snapshot streams ahead.
+
 ## The problem
 
 The aims were 300 million accounts at 100,000 payments a second in 20 GiB, a vote 15 s after a kill, and 3 minutes after a lost disk.

@@ -1,5 +1,7 @@
 # A region comes back
 
+> Area: consensus. History and the read nodes' stream cross a thin link once. What fills the link after that is the region's shops.
+
 **The problem.** On separate hosts, one city's links shrank for 15 s. Its shops waited up to 34 s, and it had not caught up 45 s after the links returned.
 Each of its validators and read nodes caught up by itself, over the links that had been too thin.
 

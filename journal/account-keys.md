@@ -1,5 +1,7 @@
 # Account keys
 
+> Area: state. A payment without authority is void, the header commits to signers, and only what gives authority names a version.
+
 An account was one key. In a trial of 248c536e, a till that could refund was emptied in 118 ms, a lost phone lost its money, and a subscription meant holding the customer's key.
 [keys.md](../docs/keys.md) describes the result. The options below were weighed on paper unless a figure is given.
 

@@ -1,5 +1,7 @@
 # Administrative acts travel as payments
 
+> Area: state. An act travels as a payment and names the version that it changes; a reserve bounds new accounts.
+
 Partly superseded: [free-accounts](free-accounts.md) changed who keeps the reserve, and [fate-of-an-act](fate-of-an-act.md) how a client learns what became of an act.
 
 **The problem.** Nothing about a network could change after its genesis: not its validators, and not the amount of money. Forty companies need one way to decide

@@ -1,5 +1,7 @@
 # Admission by delay
 
+> Area: speed. Admission follows how late the work is, and has no model of the bottleneck. It replaced both gates.
+
 **The problem.** [The last gate](capacity.md) measured each validator's processors and nothing else. When the network was the bottleneck it kept accepting:
 on 40 virtual machines with links of 100 Mbit/s, a review saw 154,319 accepted purchases dropped, and verdicts after up to 21 s. The gate had also grown a
 case and a constant for each earlier finding, and the simulator did not run it.

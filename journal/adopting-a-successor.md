@@ -1,5 +1,7 @@
 # Clients and indexes at the end of a chain
 
+> Area: consensus. Clients poll for nothing, stop at a signed end, and go on only when the successor is named. An index counts on through both chains.
+
 ## The problem
 
 A forced restart undid final blocks under the same chain id, and the validators that it removed could run on with true proofs. So both clients asked every node for its status every 5 s,

@@ -1,5 +1,7 @@
 # An overload to its end
 
+> Area: speed. New purchases are held, not refused, beside a returning crowd. Pacing that crowd cost too many purchases, and the shops' backlog was the load's.
+
 Ten hosts that carry 250,000 payments a second were offered 600,000. The chain kept its rate, but the shops fell up to 26 s behind.
 That could have been the read nodes, the clients or the load itself. `scripts/overload` gives each its own cores, and can slow the validators' signature checks, so that a small load is too much for them.
 

@@ -1,5 +1,7 @@
 # Anchors
 
+> Area: consensus. A small synced record outside every image proves a disk after a power cut. One table says what a validator may then do.
+
 ## The problem
 
 After most hosts had rebooted, the chain waited for every validator and for an operator, who had to type two numbers. A wrong one could begin a second chain.

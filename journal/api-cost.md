@@ -1,5 +1,7 @@
 # What a send costs the node that takes it
 
+> Area: clients. What a send costs, and which libraries parse it.
+
 Every validator checks every signature, but only one parses the request. The aim was 10 µs for that.
 The starting design had measured 31 µs a call for a bare WebSocket and 61 µs for go-ethereum's `rpc`.
 

@@ -1,5 +1,7 @@
 # Dropping bodies, archives, and verifying a range
 
+> Area: state. Validators may drop signed payments, a read node can keep them, and `verify` starts from ledgers that are kept along the way.
+
 At full load a validator writes 447 GB a day, three quarters of it signed payments that are read again only by `verify`. Yet only a validator
 could keep history, and `verify` could begin only at the genesis, which would take 275 core-days for a year.
 

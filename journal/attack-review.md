@@ -1,5 +1,7 @@
 # Attacking a devnet
 
+> Area: testing. An independent attack on the API, the relay, the peer port and the page.
+
 The question for each attack: can it crash a node, give a wrong answer, or starve other people's payments? The target was one
 validator of three, with four threads each, on a crowded 32-core machine. An honest wallet tapped 25 times a second through the same
 validator. Each figure is from one run of three to five seconds.

@@ -1,5 +1,7 @@
 # Attacking the proofs of epochs
 
+> Area: testing. What a stranger could do with the unsigned parts of an epoch's proof, and who is in office after a restart.
+
 **The problem.** Anyone may hand a node or a client the proof of an epoch, and a restart needs no validator's signature. An independent review read that path
 with one question: which bytes of a proof has nobody signed, and what can a stranger do by changing them? Each finding has a test that failed before its fix.
 

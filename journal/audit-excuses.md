@@ -1,5 +1,7 @@
 # Two rules of the audit that asked too much
 
+> Area: testing. When the audit accepts `overloaded` and an early `expired`.
+
 The review of e559b21 failed runs for two things that are not promised. Any `overloaded` after a fault was a finding, though promise 9 asks for
 refusals beyond capacity. And `expired` was judged by the wallet's clock, though expiry goes by the chain's time, which is the majority's.
 The new rules excuse only what was measured or done outside the nodes.

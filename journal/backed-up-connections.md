@@ -1,5 +1,7 @@
 # Leaving a connection that is backed up
 
+> Area: clients. A client bounds the sends that queue on one connection, and takes the rest to another validator.
+
 **The problem.** When the link to a validator carried fewer sends than its wallets made, the rest queued in the wallets' own connection, and expired there
 ([full links](full-links.md)). The validator could not refuse what it had not read. Neither of the clients' rules noticed:
 

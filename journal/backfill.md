@@ -1,5 +1,7 @@
 # Getting history back after a snapshot
 
+> Area: state. A validator gets its history back after a snapshot.
+
 A validator with an empty disk loads a snapshot and votes again within seconds. It then held no block from before
 the snapshot. Each such repair looked complete, and after the last disk had been replaced nobody would have had the old
 blocks. No test saw it: it showed on reading the catch-up code with a runbook's "replace the disk" in mind.

@@ -1,5 +1,7 @@
 # Backing off a thin link
 
+> Area: speed. Validators behind a thin link ask for no sub-blocks, its read nodes keep to one stream, and its shops come home.
+
 **The problem.** A region's link shrinks, so that it still carries the read nodes' stream but not the sub-blocks. Its shops then saw nothing for as long as that lasted,
 although with its validators stopped they waited 81 ms. [An earlier entry](a-region-comes-back.md) had only made the recovery quicker.
 
@@ -59,3 +61,7 @@ Seven runs since had no such halt. Their slowest verdicts took 1.5 to 1.8 s, on 
 ## A queue that all share
 
 When all 17 links of a simulated network shrank at once, one validator blamed its own and backed off, in 3 of 16 seeds. The others' reports lag, and had not yet passed 30 ms. The bar is now 15 ms, and 1 of those 16 seeds still does it.
+
+## What was open at commit 55fcbc4c
+
+A region's link becomes too thin for the sub-blocks. Its shops wait for seconds, and others longer than usual. At 5,000 a second and 5 Mbit/s, most runs have late verdicts, and in a quarter the region's median is over 300 ms. At 25,000 a second, shops behind less than 16 Mbit/s never catch up. Shown by `peak/region-thin.json`.

@@ -1,5 +1,7 @@
 # Who sends the bodies
 
+> Area: consensus. Sub-blocks go from their owner to everyone, not through the proposer. Both were built.
+
 A sub-block's owner can send it to all 39 others, or only to the proposer, who sends it on. The second has
 far fewer links in use. Both were built, and commit 757c055 holds the loser, behind `KESTREL_TRIAL={"ViaProposer":true}`.
 They ran at [full size](hosts-before-0.2.md) at commit f5bc9b2, 25,000 payments a second for 40 s.

@@ -1,5 +1,7 @@
 # Books for 50,000 merchants
 
+> Area: clients. Balances are worked back from a node's, and a background task adds up flows between sets of groups.
+
 **The problem.** Totals and statements took one account each, and had no balances. The aims, with 10 million payments: a group's totals for a day in 2 s, and all its statements in 5 minutes.
 
 ## Balances

@@ -1,5 +1,7 @@
 # Deleting the scripts that showed bugs
 
+> Area: testing. Why the scripts that showed bugs were deleted, and what their last run found.
+
 **Problem.** At 248c536e, `bugs/` held 540 scripts, each of which showed one bug on real processes. CI ran none of the 493 for fixed bugs, and passed whatever the other 47 did.
 The tests of known issues skipped when their bug showed, and passed when it did not, so nobody would have noticed a cure.
 

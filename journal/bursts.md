@@ -1,5 +1,7 @@
 # Bursts: know the link's speed before the burst
 
+> Area: speed. Probes find a link's speed before a burst comes, and only evidence lowers it.
+
 Real traffic comes in bursts, and half of it through one firm. At 25,000 a second with no fault, 248c536e gave such traffic a p99 of 2.2 to 3.3 s on 40 hosts, and up to 270,000 refusals.
 The hosts had room. Our own traffic was steady and our simulated hosts equal, so nothing had shown it. There were three causes:
 

@@ -1,5 +1,7 @@
 # "I cannot know" is not "no"
 
+> Area: clients. A refusal of one send has no scope, and a node without history asks before it says `null`.
+
 Two answers said more than the node knew. Both had been filed as limits that no node could mend.
 
 ## A refusal, while another copy executes

@@ -1,5 +1,7 @@
 # Capacity on 40 hosts
 
+> Area: speed. How far 40 eight-core validators go, and which step is late first.
+
 ## The question
 
 Forty eight-core validators need ten times the cores of one machine. Up to what rate does 'paid' stay within 300 ms there, and which step is late first?

@@ -1,5 +1,7 @@
 # Capacity is speed while busy
 
+> Area: speed. Capacity is speed while busy, not throughput; and a backlog delays payments instead of losing them. Both gates were built.
+
 **The problem.** [The first gate](overload.md) took the rate that the chain carried during a backlog for its capacity. After a fault that rate is near zero for
 other reasons, the gate's own limit then keeps it low, and it took seconds to probe back up. Six special cases tried to tell a fault from an overload.
 And under a fourfold flood the slowest verdict still took 1.7 to 2.4 s.

@@ -1,5 +1,7 @@
 # Capping refunds
 
+> Area: clients. The ledger keeps a few Merkle roots for each shop, and each refund brings its payment and its tally.
+
 **The problem.** Up to version 4 a refund was a payment with a label. Through `kestrel_send`, a key that could only refund paid 900 to a stranger, and 10.00 of a payment of 5.00 were refunded.
 A payment that a seizure had returned could be refunded as well. [The first cure](version-4.md#a-cap-on-refunds) kept a record for each refunded payment, and outgrew its storage.
 
@@ -56,7 +58,29 @@ We later tried to close that. In version 4 a refund and a plain payment leave th
 | Count them in version 4 already | That changes the state roots of a released version. |
 | An owner key first writes each refunded sale's tally, from the index's list, and then opens the earlier sales to its tills | Sound, if that index is whole. But tills stop until each shop has done it, and it takes a new kind of payment for one switch. Not built. |
 
-So the hole stays. The same thief can give back every sale that was *not* refunded, so it adds the refunded share to that loss, and only for sales from before the switch. Up to then such a key could pay anybody.
+A third attempt asked whether any rule can close it. Take two chains that differ in one receipt: a refund in one, and a plain payment of that amount in the other.
+A minute later their ledgers are equal, and only the hashes of their headers differ. A till's refund must be paid in the second, and no refund in the first. So its evidence must be something that cannot be made for the first.
+The receipts' trees are in the order of execution, so from the hashes that takes every receipt since the sale. Short of that, somebody must vouch. So each rule refuses the earlier sales, or trusts a signer:
+
+| option | verdict |
+|---|---|
+| The operators vouch: the switch names a root of all earlier tallies, which anybody with an archive can check | It needs the whole history, and a path from an index that holds every shop. Refunds between the act's draft and the switch are still missed, unless refunds stop meanwhile. |
+| Nodes count refunds beside the state root for 90 days, and the switch takes that in | Every chain would wait 90 days for version 5, and a snapshot's count would have no proof. |
+| Only keys from before the switch refund earlier sales | Those are the keys that a thief would find, and a replaced till loses its sales. |
+| A key that may only refund loses an earlier sale once that is 90 days old | The hole would close 90 days after the switch. But it is open just while most such sales matter, and then honest refunds fail. |
+
+None was built. Nor does it help to leave earlier sales to keys that could pay the sum anyway: that is the first table's first row, since a till's key cannot.
+The two promises, "no key refunds more than a payment" and "a till refunds an earlier sale", ask for opposite verdicts on the same state and the same evidence. We keep the second, since it fails for every honest shop and the first only after a theft.
+
+**Who can lose what.** The tally of an earlier sale starts at zero, and from there the cap holds. So the excess is at most what was refunded or seized of that sale before the switch, once.
+
+| who | can make the shop lose |
+|---|---|
+| a thief with a key that may only refund | that excess, paid to the sale's own payer, within the key's budget. The same thief can give back every sale that was *not* refunded, and before the switch could pay anybody |
+| an index that hides an earlier refund | that excess, and only when the shop itself asks for another refund of that sale |
+| a key that may pay | nothing that it could not send anyway |
+
+No customer and no other account can lose anything, no money is made, and no sale from after the switch is touched. A chain that begins in version 5 has no such sales.
 
 ## What it costs
 
@@ -83,3 +107,7 @@ The index rebuilds a tree from its rows for each refund, which is why it moves o
 - The SDK first kept a refund's evidence under the purchase's object, and `pay` copies that. Only the tests on a real devnet showed it.
 - The load's hosts divide the payments by payee, so a shop's refunds come from all of them. Each now steers the sale's salt to a tree that it alone changes.
   It does not retry an overtaken refund: it sends the money back as a plain payment instead. So no run has timed the libraries at 900 refunds a second at one shop.
+
+## What was open at commit 55fcbc4c
+
+The ledger does not count the refunds from before version 5. So a refund that is sent without the libraries, or through an index that lies, can give such a sale back once more. Shown by `TestKnownIssueTheLedgerDoesNotCountRefundsFromBeforeVersion5`.

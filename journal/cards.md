@@ -1,5 +1,7 @@
 # Cards
 
+> Area: state. A stamp keeps a reader from post-dating a tap. What a till that finishes alone still loses.
+
 The protocol let a P-256 key sign once for a purchase, but nothing said what a till sends to a card. A trial till showed three faults. The libraries gave a key 32 bytes to sign blind.
 A signature that a reader had collected was paid ten minutes later. And nothing saved a tap, or sent it again, once the card had left. [The manual](../docs/cards.md) has the result.
 
@@ -41,6 +43,8 @@ It refuses a request with under 15 s left, since a tap cannot outlive its purcha
 
 At first a denied tap was sent again whenever the till was opened. A test on real nodes had `kestrel tap` denied, raised the card's limit and tapped again, and the shop got 20 for a sale of 10.
 Forgetting a denied tap would miss one that a lying node had passed on. So the till saves the denial before it reports it, and from then on only waits.
+A till that restarted between a provisional receipt and its revocation reported no revocation, since only the receipt's cursor tells a node to. Saving that would put a synced write before every 'paid'.
+So every saved tap now begins with a `resumed` event, which takes back any provisional receipt before a node is asked. One that stands comes again. It is no `revoked`, since the earlier receipt may have been locked, and the till has none to name.
 A till could also look for an earlier decline before each tap, but that would put a round trip before every signature. So one that has restarted may repeat a decline.
 
 Times are from the card's answer to a proven 'paid', and include the synced save. A throwaway program used the Go till and five validators on loopback, on 32 cores that also ran the scenario below. Six runs:
@@ -67,5 +71,10 @@ Times are from the card's answer to a proven 'paid', and include the synced save
 
 The load and the checker count separately, and agreed in each run. Every loss executed again and was declined, and was from a payer whose purchases overdraw its account.
 Only the cut revoked anything: vanishing never did, against our guess. In the last run the cut did not either, so that run failed the scenario's own expectation, and shows nothing.
+
+That happened again in 6 of 18 later runs, and in just those the cut fell on the region that had vanished. Its validators were proposing again 4 s after their return, but its read nodes had joined other validators' trees.
+So the cut held no read node, and no shop could be shown anything. The other 12 runs revoked 65 to 174 purchases. With the faults swapped, the cut revoked some in all six runs, but then the vanishing can hit an empty region unnoticed.
+So the scenario is unchanged, and such a fault now waits for a proposer whose region has a read node behind it. With five validators and one read node, a cut revoked nothing in two runs before that, and 33 and 25 after it.
+The scenario itself was then run only at 200 a second, on two shared cores. All five runs revoked some, and two had one violation. The one that we read was a `cut_off` from a validator, a second after it had recovered. The 24 runs before the change, on eight cores each, had none.
 
 These payers are the load's wallets, which follow the libraries' rules for sending again. They are not card tills. The SDK's tests take a real till through a real cut, and require that every tap is paid.

@@ -1,5 +1,7 @@
 # Catching up from receipts
 
+> Area: consensus. A validator that is far behind executes from receipts, and fetches the sub-blocks later.
+
 ## The problem
 
 When a majority needs validators that have been away, the chain stands still until they have caught up. After 20 s at 25,000 payments a second that

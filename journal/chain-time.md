@@ -1,5 +1,7 @@
 # Chain time that wrong clocks cannot move
 
+> Area: consensus. Chain time runs on monotonic clocks, and wall clocks can only make it drift.
+
 **The problem.** Chain time used to be the majority's wall clock, held for 3 s against a jump. Slots can only rise, so a jump ahead could not be taken back:
 clocks that were 2 minutes ahead for 4 s expired every waiting purchase, and then halted the chain for 117 s. A common cause, such as one bad time server, makes most clocks wrong at once.
 This was the third finding in the same mechanism, which by then had five fields of state for how long an agreement had stood.

@@ -1,5 +1,7 @@
 # A cheaper load
 
+> Area: testing. Cards and added keys sign without a curve, keys are derived before the start, and what still keeps the load above 12 µs.
+
 **Problem.** The load cost 28 to 45 µs a payment, which is more than a validator. With cards it was 7 to 9 s late at 25,000 a second, and with millions of different payers it fell 30 s behind at 150,000. The aim was 12 µs.
 
 **Method.** `bench` with one validator and one read node, for 5 s, all on four cores of a crowded Ice Lake. Figures are the load's processor time in µs a payment: what it spent on signing before the start, and then during the run.

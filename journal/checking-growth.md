@@ -1,5 +1,7 @@
 # An independent check of growing networks under load
 
+> Area: testing. An independent check of growing networks under load: no wrong answer, but a slow minority makes the rest refuse.
+
 After the [first start](first-start.md) and [restarts](restart-consent.md) had been redesigned, a reviewer who had not seen the code recorded what clients sent and got back, and checked that against the promises.
 The runs were of commit a83e242, on virtual machines: up to seven validators, round trips of 20 ms, and 1,000 to 5,000 purchases a second. Networks grew from one to three founders, and changed keys, under kills,
 partitions, empty and old disks, and loss of power. The median machine was 14 to 59% busy, and the busiest 77%. The checker caught all 16 lies that were planted for it.

@@ -1,5 +1,7 @@
 # Checking recovery
 
+> Area: testing. A coarse model and two storms for recovery. The model found a fork: a marker outlived the witnesses of a move.
+
 ## The problem
 
 [The cold start](cold-start.md) and [successors](successors.md) replaced rules that had lost final payments. Neither checker could have shown those losses.

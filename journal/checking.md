@@ -1,5 +1,7 @@
 # A checker that neither flakes nor flatters
 
+> Area: testing. A checker that neither flakes nor flatters.
+
 ## What a slow machine does to a promise
 
 "Nothing is dropped without a fault" is a promise, but on a shared test machine a starved process is a

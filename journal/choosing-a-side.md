@@ -1,5 +1,7 @@
 # Choosing the side of a fork
 
+> Area: consensus. One rule says which side of a fork `compare`, `export` and a refill take; an archive follows its bucket.
+
 ## The problem
 
 Two keys of five ran twice, which seals must withstand. The shorter side sealed a payment. The longer survived only as a read node that had joined by snapshot, and so lacked the hash to tell whether it had that block.

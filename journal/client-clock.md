@@ -1,5 +1,7 @@
 # Which clock sets a purchase's expiry
 
+> Area: clients. Expiries follow the chain's time, whatever the device's clocks do.
+
 A purchase expires ten seconds after it is prepared, by the chain's time. The first clients used the device's wall clock, and measured
 its error once, when they connected. An independent review changed the clock afterwards. Set back 30 s, every payment expired. Set
 forward 90 s, `pay` stalled for 42 s and then charged. The chain's time can also be minutes from every wall clock, so there is nothing to fall back on.

@@ -1,5 +1,7 @@
 # What a client takes on trust
 
+> Area: clients. What a client proves, and what it takes on trust.
+
 Receipts and balances have proofs. The first Go client still had two places where a single node's word,
 or a natural way to write a shop, could cost money. Both clients now handle them alike.
 

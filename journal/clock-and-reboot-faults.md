@@ -1,5 +1,7 @@
 # Wrong clocks and reboots on real processes
 
+> Area: testing. Wrong clocks and rebooted hosts in `bench`, and why a wrong clock excuses nothing.
+
 A review found that clocks which were two minutes ahead for four seconds halted the chain for two minutes, and that six old
 backups could fork it. `kestrel bench` could show neither a wrong clock nor the difference between a restarted process and a rebooted host.
 

@@ -1,5 +1,7 @@
 # A cold start takes an order
 
+> Area: consensus. Disks that cannot prove themselves go on only if all answer and an operator names the epoch. That replaced the permission, the record and `disk trust`.
+
 ## The problem
 
 Validators that could not prove their disks resumed by themselves once nearly all answered. Three scripts on real processes each made the same money final at two shops, with only a minority of old disks and no operator's order:

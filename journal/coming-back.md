@@ -1,5 +1,7 @@
 # Coming back
 
+> Area: consensus. When a node that was away may call itself current, and how fast it gets there.
+
 [An independent review](earlier-audits.md) on 40 virtual machines found two things about nodes that return from an outage.
 
 ## Current too soon

@@ -1,5 +1,7 @@
 # A compact encoding for sends
 
+> Area: clients. A binary encoding cuts a send to a third, and its answer to a few bytes.
+
 **The problem.** With a validator on a link of 20 Mbit/s, purchases for its lane waited in the wallets' connections until they expired
 ([full links](full-links.md)). In JSON, a payment of 186 bytes took 458 bytes to send, and its acceptance 345. A busy lane has 6,000 payments a second,
 so its wallets alone needed 22 Mbit/s in and 17 out. Even refusing them all would not have freed the link.

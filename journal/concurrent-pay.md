@@ -1,5 +1,7 @@
 # 3,000 payments at once from TypeScript
 
+> Area: clients. A busy TypeScript client took its own delay for a silent node.
+
 An independent review called `pay` 3,000 times at once on one TypeScript client. Every call ended as undecided, although every
 purchase was charged. 1,000 calls took 8.7 s. The Go client paid 3,000 in under a second.
 

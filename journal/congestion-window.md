@@ -1,5 +1,7 @@
 # A congestion window for sub-blocks
 
+> Area: speed. Sub-blocks wait at their sender for a delay-based window, and a full link no longer makes owners send more copies.
+
 **The problem.** Sub-blocks travelled as datagrams that nothing slowed down. When a link filled, its queue dropped votes together with sub-blocks, and repairs filled it again. With 25 Mbit/s between
 regions, accepted payments were dropped and thousands of purchases got no answer. An independent review had compared many designs of admission, and found that the fault lay below them, in the transport. It tried a window in the simulator only.
 

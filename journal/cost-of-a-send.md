@@ -1,5 +1,7 @@
 # What a send costs its lane, and its gateway
 
+> Area: speed. What a send costs its lane, a read node and the Go client, and the constants that capped one lane.
+
 One firm may bring half of all traffic, so one lane must take 125,000 sends a second. A profile at 35,000 a second over three lanes had put a send at 29 µs beside its signature.
 The work that cannot be avoided is two hashes, three cache misses in tables, a copy, and a share of two system calls. We estimate that at 2 µs.
 

@@ -1,5 +1,7 @@
 # What each release costs the main job
 
+> Area: speed. Each release timed against the one before it.
+
 Fixes and new structure can slow a payment without anyone meaning to. So each release is timed against the one before it, alternately, on a machine that runs nothing else.
 
 ## d88e5826 against 248c536e

@@ -1,5 +1,7 @@
 # What the fixes since 0.2.0 cost
 
+> Area: speed. Bursts and a failover, timed against 0.2.0.
+
 **Problem.** An earlier change to admission made bursts ten times slower, unseen. Several of these fixes lie on a payment's path:
 
 - a sync of `record-dir` for each block, on the way to `sealed`, and an unsynced write for each lock;

@@ -1,5 +1,7 @@
 # What version 5 and anchors cost
 
+> Area: speed. Proofs of absence, fences, capped refunds and anchors, timed against 0.3.0, and the growth of processor time by part.
+
 Version 5 adds work to every validator: fingerprints for proofs of absence, a look-up for fences, and evidence for refunds. Anchors add a sync to each vote.
 The aim was that the ledger's parts together add at most 1 µs to a retail payment.
 
@@ -34,3 +36,26 @@ With four validators, each is also the lane of a quarter of the refunds, which h
 The first run of 01de7036 waited 36 s for its host's processors in all, and the last of 663b10f8 12 s. The others waited about 1 s.
 
 A request's nonce and a refund's fence came later. The loads make no nonces, so no benchmark shows their cost.
+
+## Divided
+
+By 58b990f6 a validator had grown by 12 to 15% and a read node by about 40%. `perf` sampled both programs twice, in turn, on six cores of a busy EPYC:
+
+    kestrel bench --validators 3 --readers 3 --accounts 1000000 --rate 25000 --duration 26s --mix retail --busy-shop 0.3 --seed 5
+
+Each stack was given to the first part that it matched. The figures are µs a payment beyond 01de7036, in the two pairs. The second has [trials that guess](merging-beside-execution.md#smaller-changes).
+
+| part | validator | read node | its cause |
+|---|---|---|---|
+| fences, cancelled requests and refunds | 0.8, 0.5 | 0.8, 0.5 | version 5 |
+| the other trials, previews, and executing in order | 0.8, 1.3 | 0.8, 1.0 | version 5's longer terms and its fences' records, and the short runs of executing ahead. These were not told apart. |
+| tries for absence | 0.2, 0.2 | 0.2, 0.2 | version 5 |
+| state roots | 0, 0.2 | 0.3, 0.2 | not traced |
+| the commitment to slices | 0.4, 0.4 | 0.4, 0.4 | slices |
+| links, the relay and subscribers | | 0.7, 0.9 | executing ahead sends several messages for each partial block, and two parents send each twice, by reading |
+| the loop, packets and the disk | 1.2, 0.9 | | plans and anchors, by reading |
+| all else | 1.8, 0.7 | 0.7, 0.6 | Signatures, whose code is the same, differed by 0.4 and 0.8. That is the size of the noise. |
+| **all** | 5.2 on 35.5, 4.2 on 34.8 | 3.9 on 10.1, 3.7 on 8.8 | |
+
+No part is large, and only 0.3 µs was won back. On 40 hosts a validator took 13 µs for a plain payment and 26 for a retail one, against aims of 10 and 17.
+Signatures are 5 to 6 of those. Executing a retail payment is 5.9, of which roughly 2.3 are cache misses, and the rest has no function above 5%. So 17 needs cheaper signatures, or rules that read fewer records.

@@ -1,5 +1,7 @@
 # An archive that verifies must be the one just taken, and whole
 
+> Area: testing. What `verify` did with each kind of damage to a data folder.
+
 A review found two flaws. The runbook's `cp -a validator archive` put a second archive inside the first, and `verify` then passed the first again.
 And `kestrel verify` exited with 1 on a damaged folder, where its help promises 7.
 

@@ -1,5 +1,7 @@
 # Datagrams between validators
 
+> Area: speed. Validators exchange SRTP datagrams with adaptive parity beside TCP, and not QUIC's.
+
 *Partly superseded: sub-blocks now have [a congestion window](congestion-window.md), and go by datagram to near peers too.*
 
 **The problem.** Each pair of validators had only TCP. With 1,500-byte packets and 1% loss the chain collapsed at 25,000 payments a second:

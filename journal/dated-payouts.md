@@ -1,5 +1,7 @@
 # Dated payouts, and the limit on records
 
+> Area: state. A payout's date is the one in its name, so its records can end. The operators set the limit on records.
+
 ## The problem
 
 A payout's id was remembered for good, so that it could never pay again. That left 88 bytes for each, which strangers could use to fill the free storage at almost no cost.

@@ -1,5 +1,7 @@
 # Deleting restarts
 
+> Area: consensus. With anchors a majority simply runs, so restarts went. A consent in an old folder still binds.
+
 **Problem.** A restart changed the validators while no block could be made. It needed more than half of them, with their disks. With [anchors](anchors.md) those simply run, and make an ordinary change.
 What was left was its cost: three known ways to strand the chain for good, a way to undo payments beside an image, and a fork that halts neither side.
 

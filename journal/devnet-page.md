@@ -1,5 +1,7 @@
 # Letting a person see a revocation
 
+> Area: clients. Letting a person see a revocation.
+
 The devnet's page has to show a block being kept and a block being revoked. Keeping is easy: kill or pause the
 proposer after its second part, and a successor finishes the block. Revoking is not. A proposer shows a partial block only
 once a second validator has voted for it, so cutting off the proposer alone takes nothing back. Two must be cut off, the

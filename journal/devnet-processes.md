@@ -1,5 +1,7 @@
 # A devnet's ports and processes
 
+> Area: testing. Ports and processes that leave nothing behind.
+
 These choices come from reasoning about how a test network goes wrong, not from measurements.
 
 **Ports.** Asking the system for a free port gives one from the range that outgoing connections use. While a

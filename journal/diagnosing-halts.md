@@ -1,5 +1,7 @@
 # Saying that the chain has halted, and who is at fault
 
+> Area: consensus. Each node samples itself and its peers, names what is wrong with each, and damps what it logs.
+
 **The problem.** An independent review froze three of five validators. In 45 s of halt the other two and the read node logged nothing. A dead peer kept its last healthy
 round trip in the metrics, and `/readyz` said "in touch with only 2 of 5" without saying which. The one line that there was, "heard from a validator again", came from the core,
 once for each peer and for every gap of 300 ms: too late to help, and 39 lines at once in a network of 40.

@@ -1,5 +1,7 @@
 # A review of acts, epochs, clocks and bad links
 
+> Area: testing. What the audit found before 0.1.0, on one machine and on 40.
+
 These are the audit's reports from before 0.1.0, the latest first. The present one is beside its code.
 
 This is an independent review of commit **7bce607**, on one shared 32-core machine. The recorder and checker were extended from the documents alone; the nodes' source was

@@ -1,5 +1,7 @@
 # Performance
 
+> Area: speed. Forty and ten validators on separate hosts, and one machine, while 0.2 was built.
+
 Waits are in milliseconds, from the wallet's scheduled send to the event at the shop's read node. [Benchmarking](../docs/testing.md#benchmarks) defines them and the load.
 Every run had 3 million accounts, and its history was [checked](../docs/testing.md#checking-a-history). **Misses are in bold.**
 

@@ -1,5 +1,7 @@
 # Emulating distance
 
+> Area: testing. Regions on one machine.
+
 A devnet must delay and cut traffic between hundreds of processes on one machine, without privileges, and what a
 killed node had sent must still arrive. Three designs were weighed; only the last was built, so there are no rival figures.
 

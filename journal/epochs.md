@@ -1,5 +1,7 @@
 # Changing the validators
 
+> Area: consensus. The validators change without a pause, and an old disk cannot forget what it promised in the next epoch.
+
 **The problem.** The validators were fixed in the genesis. A stolen key could never be replaced, nobody could join or leave, and a new protocol needed everyone to stop.
 The goal was to change the set under load with no silence over 600 ms and nothing revoked, and to stay safe when a validator returns with a disk from before the change.
 [The documentation](../docs/consensus.md#epochs) describes the result.

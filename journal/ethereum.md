@@ -1,5 +1,7 @@
 # Ethereum transfers as an edge
 
+> Area: clients. Ethereum transfers as a thin edge.
+
 The problem: let stock Ethereum clients pay, without an EVM and without slowing purchases. Three of Kestrel's habits stood in
 the way. Ids start with an expiry, lanes take payments in any order, and 'paid' is shown before it is irrevocable.
 The options below were weighed on paper, not measured.

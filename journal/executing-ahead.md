@@ -1,5 +1,7 @@
 # Executing during the beat
 
+> Area: speed. The proposer announces its order during the beat, and every node executes that much as a cache.
+
 **Problem.** After each beat the proposer, a follower and a read node executed the partial block one after the other. So the wait for 'paid' grew with the load, and a slow host multiplied it.
 The [trace of waits](trace-of-waits.md) showed it: with three validators at 150,000 retail payments a second those steps took 22, 17 and 10 + 26 ms, of a mean of 164.
 The deleted [previews](previews.md) had named the sub-blocks only at the beat, which overlaps two of the executions and leaves the first.
@@ -53,6 +55,6 @@ Its host withheld 13 to 47% of the processors in five of the six runs, which ove
 ## What is left at the beat
 
 The last sub-blocks, since lanes cut 10 ms before it. The sweep of expired records, and the hashing of the slices, which now run side by side. One pass over the signers, and the copy of the sub-blocks for the disk.
-Merging still takes turns with execution under one lock, and on a read node on the same goroutine.
+Merging took turns with execution until it was [moved beside it](merging-beside-execution.md).
 
 Partial blocks still hold 65,536 payments at most. More needs larger limits on the links between validators, in the relay, for history and for subscribers, all at once, and no run here came near that many.

@@ -1,5 +1,7 @@
 # Executing the retail mix
 
+> Area: speed. Trials overlap the serial part, and hold for busy payers and new accounts.
+
 **The problem.** At 100,000 a second on ten hosts, 'paid' had a p99 of 318 ms with the retail mix, and 230 with plain purchases.
 The trace showed why. The proposer, a follower and a read node execute each partial block one after the other. They took 16, 18 and 21 ms, against 5 each.
 The longer executions also made handovers late.

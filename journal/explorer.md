@@ -1,5 +1,7 @@
 # An explorer, and blocks in order
 
+> Area: clients. The index serves the explorer, and moving lists hold still under the pointer.
+
 The devnet's page could look up one payment at a node, but a shop needs lists: an account's history, a day's totals, an order by its reference.
 Only an index can answer those, so the index serves the explorer.
 

@@ -1,5 +1,7 @@
 # What a failure costs a shopper
 
+> Area: speed. What each failure cost in earlier builds.
+
 A failure costs time, and this page says how much. [Consensus](../docs/consensus.md#failover) explains how the validators recover, and [Retries](../internal/retry/README.md) what the clients do.
 **Many of the aims are missed**, and those figures are in bold. The reports are in [results/failures](results/failures).
 

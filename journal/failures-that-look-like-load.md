@@ -1,5 +1,7 @@
 # Failures that looked like overload
 
+> Area: speed. Muted, slowed and returning validators made lanes say `overloaded`.
+
 ## The problem
 
 With the failover mended, the chain was silent for under a second in every scenario, but some purchases still waited for many seconds. In `flapping-cuts` the p99 reached 10 s,

@@ -1,5 +1,7 @@
 # Did this issue of money execute?
 
+> Area: state. Each issue has a salt, and a node proves which act used a version.
+
 **The problem.** An independent review signed two issues of 100.00 to one customer at the same time, as for two equal bank transfers. Both calls reported success, and the customer gained 100.00.
 The two acts had the same version, deadline and terms, so they were one act. With different references, the loser was told that its version had been "used, by this act or another".
 Once a later act had followed, the winner was told the same. An issuer that had crashed could not learn whether to sign again.

@@ -1,5 +1,7 @@
 # A feed that keeps nothing for its subscribers
 
+> Area: state. The feed keeps nothing for a subscriber; the cursor says it all.
+
 A subscriber may resume at any node, also one that never saw its branch. So the cursor carries all that
 matters: the last final and locked seq, eight bytes of each hash from the lock on, and a term. A node
 compares that with its own chain, and either tells the next event or waits.

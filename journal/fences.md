@@ -1,5 +1,7 @@
 # A decline that fences
 
+> Area: clients. A decline rules out its account's earlier attempts, so it is safe with its block. Shops and wallets can cancel.
+
 ## The problem
 
 A wallet that crashes leaves an attempt undecided, and a node may hold that back. The next call is declined, the shopper pays in cash and tops up, and the first attempt executes.
@@ -8,7 +10,7 @@ A tip's decline and a capture's were `unsettled`, and `kestrel capture` exited w
 
 ## The choice
 
-An attempt names the fence that stands for its account and its subject, and its decline puts up a new one, made from its own id. [Version 5](../docs/version-5.md#fences) has the rules.
+An attempt names the fence that stands for its account and its subject, and its decline puts up a new one, made from its own id. [Version 5](../docs/protocol.md#fences) has the rules.
 
 | option | why not |
 |---|---|

@@ -1,5 +1,7 @@
 # A first start is not a lost disk
 
+> Area: consensus. A chain begins only on an operator's permission, and empty disks never add up to a quorum.
+
 ## The problem
 
 A validator that starts asks the others what it may have forgotten ([forgetful-disks](forgetful-disks.md)). That rule had one exception: if everybody answered, it went on whatever the disks held.

@@ -1,5 +1,7 @@
 # A new process's first tap
 
+> Area: clients. A node answers a new client's first calls before they arrive, and a payment can go with the upgrade.
+
 With TLS and a round trip of 60 ms, a wallet that had just started took 414 to 496 ms in 248c536e. The aim is a median of 300 ms.
 Connecting takes three round trips, and the client then spent one on the genesis and the status before it could sign.
 
@@ -41,3 +43,7 @@ That is then the same as an earlier call of `PayRequest`. Each node in the race 
 
 These are single runs of 21 taps, on five cores of a shared machine. [Runs on a starved machine](taps.md) were slower. OpenSSL's gain shows only in the gap between till and wallet, which fell from 76 ms to 51 and 42.
 The SDK still misses: cold Node takes 20 ms to begin dialling, 20 more in the handshakes, and 15 before its first question.
+
+## What was open at commit 55fcbc4c
+
+With TLS and a round trip of 60 ms, a new Node process's first tap takes over 300 ms. Four round trips take 240 of them. Shown by the SDK's `first-tap.test.ts`, which counts those.

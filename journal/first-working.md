@@ -1,5 +1,7 @@
 # The first working version
 
+> Area: speed. The first working version, against which later ones are measured.
+
 Commit `4fdb37cbcf7c694fbaa3f8cda99aa90ec4c8bd47`, tagged `first-working`, is the first in which a payment sent through any of 40 validators shows as paid at a
 read node, becomes final, and passes the check. Lanes cut 20 ms after their first payment, and it has no Ethereum transfers, web page or SDK.
 

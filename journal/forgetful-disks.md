@@ -1,5 +1,7 @@
 # Starting on a disk that may have forgotten
 
+> Area: consensus. No start trusts its disk: it sits out every round that an earlier run can have touched.
+
 **The problem.** A validator that restarts on last week's disk has voted for things that it no longer knows, and nothing
 on the disk says so. Asking a majority is not enough: an answer that the old run sent may still be in flight, and complete a
 majority after the new run has contradicted it.

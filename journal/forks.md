@@ -1,5 +1,7 @@
 # Making a fork impossible to hide
 
+> Area: consensus. Every header commits to all its ancestors, so that no snapshot can hide a fork; a node that finds one halts.
+
 **The problem.** An independent review forked a chain and healed the partition. The losing validators were far behind, so they loaded
 the winners' snapshot, which was checked only for being certified and later than their own chain. They then called themselves current,
 still answered `final` for a purchase whose money was gone, and logged nothing. Tests written before the fix showed the same three ways:

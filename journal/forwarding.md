@@ -1,5 +1,7 @@
 # Forwarding a payment so that it is decided once, and its answer comes back
 
+> Area: clients. A forwarded payment is decided once, and its answer survives a change of key or of upstream.
+
 **The problem.** A node passes a payment for another lane on to that lane's owner. Independent reviews found three faults on that way, and a test reproduced each.
 
 1. **A change of key lost sends.** An outside client got `outcome_unknown` for 83 of 4,741 sends over 14 changes, of which 44 executed. The new key gets new connections, and the old ones are closed with whatever they hold, requests and answers alike.

@@ -1,5 +1,7 @@
 # Free accounts, and declines that say why
 
+> Area: state. Only accounts that are opened faster than a daily allowance keep the reserve, and a decline carries a proven reason.
+
 **The problem.** Every account that was opened after the genesis had to keep a reserve of 1.00 for ever. The devnet's reserve was 0, so nobody met the rule until an independent review
 followed the tutorial on the network that the runbook builds. A new shop sold for 12.50, refunded 2.00, and could not refund the rest. A first sale of 0.80 was declined.
 An issuer could not redeem the 5,000.00 that it had issued. The receipt said only "declined", and the TypeScript SDK added "the payer has too little" about a payer with 88.50.

@@ -1,5 +1,7 @@
 # Freezes
 
+> Area: state. Freezes are acts whose version lies in the account's record. Old tills are spared the new reasons.
+
 A licensed issuer must be able to obey a court, and nothing could be frozen. The operators' two thirds are too slow for that, so they appoint compliance keys.
 
 Freezes are acts and not payments, because a seizure may wait days for its second signer and must still happen once. The question was whose version they use.

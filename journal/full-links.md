@@ -1,5 +1,7 @@
 # Full links
 
+> Area: speed. Why thin links collapsed the chain, and the rules that we first added, one for each cause.
+
 **The problem.** With [admission by delay](admission.md) in place, 40 validators on links of 6 Mbit/s still collapsed: one run of 12 s dropped 12,388 accepted purchases,
 and nothing was final for 5 s at a time. Refusing was not enough, because the protocol answered lateness with more traffic.
 

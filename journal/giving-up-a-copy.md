@@ -1,5 +1,7 @@
 # Giving up a copy of history
 
+> Area: state. An archive reads a range before it vouches for it, and a node with a bad sector starts afresh only if others have its data.
+
 Three decisions give up a copy on another node's word: pruning, removing a validator, and setting a folder aside. We found the first too trusting, and the last never taken for a bad sector.
 
 ## Pruning: read first, then vouch

@@ -1,5 +1,7 @@
 # Up to 100 million accounts at 25,000 a second
 
+> Area: speed. Earlier builds' runs with up to 100 million accounts, and for two hours.
+
 These are earlier builds' runs. Times are in milliseconds unless they say otherwise, and the reports are in [results/growth](results/growth).
 [A country's accounts](a-countrys-accounts.md) goes on from here.
 

@@ -1,5 +1,7 @@
 # Many accounts, and a long history
 
+> Area: speed. The first runs with 300 million accounts; an archive that joins; verifying.
+
 A payment should cost the same at 300 million accounts as at 3 million, and a node should be as healthy after months as on its first day.
 This page says how far that has been measured. [State](../internal/state/README.md) describes the mechanisms, and the [runbook](../docs/operating.md) the settings. Waits are in milliseconds. **Misses are in bold.**
 

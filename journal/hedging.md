@@ -1,5 +1,7 @@
 # Clients that hedge, and leave silent nodes early
 
+> Area: clients. Clients that hedge, and leave silent nodes early.
+
 The rules for stale answers and for refusals have [changed since](multiplied-sends.md).
 
 ## The problem

@@ -1,5 +1,7 @@
 # History in a bucket
 
+> Area: state. Archives move volumes to an object store, and come back from it; copying a running folder.
+
 ## The problem
 
 A payment takes about 235 bytes, so 100,000 a second make 2 TB a day. Validators could prune, but only onto an archive's own disk, and the files in `deploy/` kept everything everywhere.

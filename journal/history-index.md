@@ -1,5 +1,7 @@
 # Finding old purchases without random writes
 
+> Area: state. An id starts with its expiry, so history is indexed without random writes.
+
 An index row for each payment under a random key costs Pebble about 4 µs and rising, more than a
 read node may spend on a payment altogether. But an id starts with its expiry, and the ledger already
 groups purchases by that second. When it forgets a second, the replica writes the group as one row of

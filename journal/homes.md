@@ -1,5 +1,7 @@
 # Homes, and the header's commitment to slices
 
+> Area: clients. A header commits to slices, so a small node can prove that none of its shops' payments is missing.
+
 ## The problem
 
 A read node executes the whole country to serve a few hundred shops. A small node can take only their receipts, each with today's proof. But its parent can then leave a payment out, or misstate its signer,
@@ -48,8 +50,15 @@ The two were compared only on a very busy Xeon, in turn, three times each:
 | the first form | 2.5 to 2.7 ms | 2.0 to 2.5 ms |
 | the present one | 1.6 to 1.7 ms | 1.3 to 1.6 ms |
 
-So **the aim of 5% of a validator's time is met, and that of 1 ms of the beat is not shown to be.** Each home that is paid takes three hashes, and one machine's cores shared them poorly.
-The next thing to try is to hash the slices by address as they grow.
+So **the aim of 5% of a validator's time is met, and that of 1 ms of the beat is missed.** Each home that is paid takes three hashes, and one machine's cores shared them poorly.
+Hashing long lists as they grow, and fetching the short ones' memory together, then gave this on the quiet EPYC. The two were not measured apart.
+
+| left for the beat | one core | eight |
+|---|---|---|
+| before | 1.26 / 1.32 / 1.22 ms | 1.30 / 1.30 / 1.30 ms |
+| after | 1.11 / 1.14 / 1.09 ms | 1.06 / 1.11 / 1.18 ms |
+
+The rest is five blocks of SHA-256 for each of some 3,300 homes, and the last 272 receipts. A leaf names its neighbour and the tree goes by position, so only another format could hash those early. It runs beside the ledger's closing.
 
 **Wrong guesses.**
 

@@ -1,5 +1,7 @@
 # What an upstream can make a read node do
 
+> Area: clients. Whatever sizes a read node's work is signed or bounded, and no upstream can keep it from its seeds.
+
 A read node verifies all that it gets, so a relay could never make it give a wrong answer. But an independent review showed that a relay could stop it from giving any.
 It took the genuine head of a snapshot, changed one size, and sent zeros. The node burned a core, stayed stale beside an honest seed, logged nothing, and ignored SIGTERM.
 

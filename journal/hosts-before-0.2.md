@@ -1,5 +1,7 @@
 # Kestrel on separate hosts
 
+> Area: speed. Earlier builds on separate hosts: 30 minutes, 3,964 read nodes, and faults.
+
 What was measured with every validator on a machine of its own, and how to repeat it. Waits are in milliseconds, from
 the wallet's scheduled send to the event at the shop. [Benchmarking](../docs/testing.md#benchmarks) defines the figures and the load.
 Every run's history was [checked](../docs/testing.md#checking-a-history), with `--strict` unless it was an overload, and each failure is reported below or in the journal. The reports are in [results/hosts](results/hosts).

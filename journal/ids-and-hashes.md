@@ -1,5 +1,7 @@
 # Telling a purchase's id from a transaction's hash
 
+> Area: clients. An id ends with a fixed suffix, so that a transaction's hash is never called expired.
+
 **The problem.** A purchase's id begins with its expiry, so a node can say "expired without executing" of an id that it has never seen.
 An Ethereum transaction's hash is also 32 bytes, and people paste one for the other. About two hashes in five begin with bytes that read as a past time.
 An independent review ran `kestrel receipt 0x3a5c5c…5c` and got a final no, which means "safe to pay afresh", although a transfer never expires.

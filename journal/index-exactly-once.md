@@ -1,5 +1,7 @@
 # One transaction holds the index's rows, its webhooks and its cursor
 
+> Area: clients. One transaction holds the index's rows, its webhooks and its cursor, and every failure is handled as a crash.
+
 **The problem.** [The index](../docs/index.md) copies payments from a read node into SQL and announces them by webhook. It must miss and repeat nothing
 when it is killed, changes node or loses its database, and it must never show a revoked payment as paid.
 

@@ -1,5 +1,7 @@
 # The index writes on several connections, and one commit shows the rows
 
+> Area: clients. The index writes on several connections, drops months behind a horizon, and gives a group one endpoint.
+
 **The problem.** [The index](../docs/index.md) should store 100,000 payments a second in PostgreSQL, at most 2 s behind. It wrote on one connection, and so on one of the server's cores.
 
 **The roofline.** One `COPY` of a million rows into PostgreSQL 15 took 1.9 µs a row for the table, 1.2 for its primary key, and 3.2 to 3.9 for each of five other indexes.

@@ -1,5 +1,7 @@
 # How fast the index is
 
+> Area: speed. Earlier builds of the index: keeping up, queries and webhooks.
+
 One run, of [the index](../docs/index.md) as it was at commit 68533ab. Later commits added a column and an index to the webhook messages, and moved SQLite's checkpoints out of its commits.
 The figures marked † are from shorter runs after that. Since all of them, payments have gained one more index, [for requests](shop-mistakes.md#is-this-request-paid).
 It makes a row about a tenth dearer to write in SQLite, and the long run has not been repeated with it.
@@ -94,7 +96,7 @@ While it tried its own node too early, it logged four times that no node had the
 
 ## Repeating it
 
-`scripts/index-bench` runs these measurements on one machine. On separate hosts, [start the nodes](../docs/testing.md#load-from-several-hosts) and an index with `--webhooks-allow 127.0.0.1/32`, and then:
+`scripts/index-bench` runs these measurements on one machine. On separate hosts, [start the nodes](../internal/lab/hosts/README.md#load-from-several-hosts) and an index with `--webhooks-allow 127.0.0.1/32`, and then:
 
     kestrel load --validators $VALIDATORS --readers $READER --rate 25000 --duration 30m --seed 1
 

@@ -1,5 +1,7 @@
 # The index's SQL keys start with a segment number
 
+> Area: clients. The index's SQL keys start with a segment number, so writes stay in one place. Both designs were run for 30 minutes.
+
 **The problem.** [The index](../docs/index.md) must store 25,000 payments a second in PostgreSQL, and still find an account's page or a reference within 50 ms among 45 million.
 That takes B-trees on the payer, the payee and the reference. Payers and references are as good as random, so each payment changes a different page of each tree. Once the trees outgrow
 the database's buffers, a payment costs whole pages: PostgreSQL writes the page out, and copies all 8 KB into its log the first time that it changes after a checkpoint.

@@ -1,5 +1,7 @@
 # Tests that fail now and then
 
+> Area: testing. Sixty thousand runs of the tests, and the bugs behind their rare failures.
+
 **The problem.** One run of the whole suite failed on a test that had always passed, and the cause was [a real bug](coming-back.md#the-first-read-node).
 So the other tests were run about 60,000 times in all, with and without the race detector, on idle and on starved processors. No retry was added: each failure had to have a cause.
 

@@ -1,5 +1,7 @@
 # A Java library for tills
 
+> Area: clients. A narrow library for Android: its own Ed25519, HTTP in place of a WebSocket, and what a frozen lane costs it.
+
 Real tills run Android, and Kestrel had no library for it. A trial till of 128 lines paid, but took 850 ms past a frozen lane, and followed neither revocations nor changes of validators.
 [`sdk/java`](../sdk/java) does that one job. No Android device has been tried, so every figure is from JDK 17.
 
@@ -32,3 +34,17 @@ But a frozen node answers nothing, while a slow lane still tells its status at o
 
 The machine was busier during the first column, so not all of the gain is the rule's. In the second, two of the 20 taps took under 35 ms, so the till had probably not yet returned to the frozen node.
 The runs do not record who was proposing. If that validator freezes, every lane waits for the next, and no till can help. That may be the tap of 310 ms.
+
+## The same rule in Go and TypeScript
+
+Those clients ask for the status only if half of the time passes without any answer, so a usual send costs no call. A client whose usual limit is hardly longer, as a busy one's is, does without the rule.
+
+These are new Go clients at ten real validators over loopback, from the tap until the till has a provisional proof, in ms. The SDK's rule has been tested only on a virtual clock.
+
+| the first validator | taps | before: median, worst | after |
+|---|---|---|---|
+| is frozen before `Connect`, on a quiet machine | 36 | about 170, 219 | about 170, 221 |
+| is frozen before `Tap`, there too | 36 | about 166, 219 | about 169, 218 |
+| freezes after `Connect`, each in turn, on three busy cores | 20 | **329, 388** | 150, **306** |
+
+The race to connect had already met the first two. A first attempt at the last row showed no cost at all. It froze one validator again and again, which we take to have made it call itself slow, so that clients passed it over.

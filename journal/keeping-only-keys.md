@@ -1,5 +1,7 @@
 # Keeping only some keys
 
+> Area: state. The owner says which keys stay, since the ledger cannot tell a theft from a rotation. Why origins stay too.
+
 ## The problem
 
 Version 4 records who added each key, so that a revocation takes a thief's keys with it. That took [several](bugs/key-outlives-the-key-that-added-it.md) [rounds](bugs/rotations-let-a-thiefs-keys-stay.md), and two cases stayed open, each with a test:

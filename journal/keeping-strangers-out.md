@@ -1,5 +1,7 @@
 # Tokens, and whom a node dials
 
+> Area: clients. Bearer tokens with their own limits, and gossip only within trusted networks.
+
 **The problem.** A review found that anyone could use any node, limited only by address, which means nothing behind a proxy. Anyone could also link to a node and
 advertise any URL. The node passed it on, and read nodes then sent requests to it, private addresses included.
 

@@ -1,5 +1,7 @@
 # Keys in an HSM
 
+> Area: releases. PKCS #11 for programs that are linked statically.
+
 Operators', issuers' and compliance keys were hex in files. A licensed firm must keep such keys in hardware, whose common interface is a PKCS #11 library.
 But the released programs are linked statically, so that they run in an empty image, and such a program cannot safely load a vendor's library. Only the last option was built.
 

@@ -1,5 +1,7 @@
 # One home for each kind of payment
 
+> Area: state. Who signed, what is asked and what happened are kept apart. A kind's own terms travel unread, and one function moves money.
+
 ## The problem
 
 A payment was a purchase with two optional pointers and a flag. At 248c536e we counted about 100 lines in over 30 files that tested for a kind, and 51 files that read the single payee.

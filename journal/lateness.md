@@ -1,5 +1,7 @@
 # Links measured by lateness
 
+> Area: speed. Links are measured by how late sub-blocks arrive. That replaced those rules.
+
 *Partly superseded: the controller under the datagrams that this entry rejects has since [been built](congestion-window.md).*
 
 **The problem.** [Admission by delay](admission.md) coped with slow processors, but [full links](full-links.md) had needed a new rule for each finding: back off to 60%,

@@ -1,5 +1,7 @@
 # Undo by layers, and a ledger that lags behind finality
 
+> Area: state. Undo is dropping a layer, and heavy work lags behind finality.
+
 The ledger has to undo provisional partial blocks, answer balances at three levels to many readers,
 and produce a root for each block, all without holding up the loop that votes.
 

@@ -1,5 +1,7 @@
 # The ledger on all cores, with only the money in order
 
+> Area: speed. Look-ups, trials of payments and the state root run on all cores. Only the money moves in order.
+
 ## The problem
 
 At 250,000 payments a second, execution was 24 of the 29 ms that a partial block took, and lies three times on the way to 'paid'. The merge kept it

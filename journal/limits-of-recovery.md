@@ -1,5 +1,7 @@
 # What recovery still cannot do
 
+> Area: consensus. What recovery cannot do, the cures that were built, and how they failed.
+
 0.2.0 listed these limits. For each we looked for a refusal or a safer default, and staged it in a test that is expected to fail.
 Each section says which cures were built, and how they failed. [Anchors](anchors.md) have since ended most of them.
 
@@ -83,3 +85,11 @@ Blocks stay final meanwhile, and the next seal covers them all.
 | a mistaken first start that is repeated, and a founder that halts on meeting it | `TestKnownIssueRebuiltFoundersBeginASecondChainAndRefillEachOther` |
 | proofs that are lost to a change of members | `TestKnownIssueAShortStopAcrossAChangeOfMembersCostsAProof` |
 | a crash just as a newcomer votes | `TestKnownIssueCrashesJustAsANeededNewcomerRejoinsNeedAnOrder` |
+
+## What was open at commit 55fcbc4c
+
+If most disks are lost, a successor can lack final payments, and keep a vote that the lost majority overruled. Shown by `TestKnownIssueASuccessorKeepsAVoteThatTheLostMajorityOverruled`.
+
+A client or an empty node that has not seen the operators replaced believes an end that the former ones sign. Shown by `TestKnownIssueAnEmptyNodeBelievesAnEndByRetiredOperators`.
+
+Needed validators have no anchors, and reboot, restart behind a cut link, or miss a change of validators. Their disks then look like old copies, until more validators return or the operators resume the chain. That takes every key, so a lost one means a successor. Shown by `TestKnownIssueSoundDisksWaitForAnOrderAfterMostHostsReboot`.

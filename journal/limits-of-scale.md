@@ -1,5 +1,7 @@
 # Limits of scale
 
+> Area: speed. Estimates, from 0.1's costs, for a million payments a second and for 100 validators.
+
 What would stop Kestrel at a million payments a second, and at 100 validators. Neither has been run. The costs below were measured at lower rates and multiplied, so **every total is an estimate**.
 [Performance](../docs/performance.md) has the runs.
 

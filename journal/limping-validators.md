@@ -1,5 +1,7 @@
 # Validators that limp
 
+> Area: speed. A validator measures its own stalls, and the others route around it. A deposed proposer does not succeed itself.
+
 ## A thin proposer
 
 In seed 19 of `thin-uplinks`, v2's uplink shrank as its turn began. The others gave up on it after 60 ms, rightly. But its one partial block had reached nobody, so its log was the longest, and it campaigned to succeed itself.
@@ -60,7 +62,7 @@ The commits were be7025e4 and 1961541a, which lacks the last two rows of the fir
 These do not show a gain, and the last row shows only the steal. We did not trace the run in bold. On four busy cores, with one of five validators stopped for 88% of its time, one run of the old code refused 1,036 sends as `cut_off` and 988 as `overloaded`, and one of the new code none.
 
 **Not built: handing on a turn in mid-block.** A proposer names its successor afresh in each partial block, so one that begins to limp is dropped up to the last moment. Noticing takes at least 130 ms of lost time, and a turn lasts 500.
-So an early handover could save at most three partial blocks, once, for the price of an election within one beat.
+So an early handover could save at most three partial blocks, once, for the price of an election within one beat. [Hosts bore that out](stolen-hosts.md#a-proposer-that-grows-slow).
 
 ## Failures
 

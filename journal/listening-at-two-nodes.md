@@ -1,5 +1,7 @@
 # Listening at two nodes
 
+> Area: clients. A till takes the first of two proofs. A subscriber keeps a standby without receipts, and moves on lateness.
+
 A read node that lost half of its time stayed current, so its shops stayed with it. A subscriber moved only after 220 ms of silence, and a till only when a status was overdue.
 With five of ten read nodes and two validators stopped for about 10 ms at a time, the p99 of 'paid' doubled. In the simulator, shops still waited over 400 ms seven seconds after their node had grown 300 ms late.
 

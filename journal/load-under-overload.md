@@ -1,5 +1,7 @@
 # A load generator that does not feed the overload
 
+> Area: testing. A load generator that does not feed the overload.
+
 The first generator was right at 25,000 purchases a second and useless beyond the chain's capacity.
 Offered 200,000/s for 8 s on a busy machine, it ended with 611,327 of 1.6 million purchases unanswered,
 36 s after the last send. That looked like the chain's collapse. Much of it was the generator's own doing.

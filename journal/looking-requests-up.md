@@ -1,5 +1,7 @@
 # Looking a request up at the node
 
+> Area: clients. Tills replayed the chain for each sale. Nodes now find a request by its terms.
+
 ## The problem
 
 A till does not know its payer, so it has no id to ask for. In 248c536e it subscribed to its account from the request's first slot, by default 10 s ago.

@@ -1,5 +1,7 @@
 # The stream to read nodes on lossy links
 
+> Area: clients. The stream crosses a lossy link as pieces with parity, on 48 TCP connections.
+
 The problem: at 25,000 payments a second a read node needs about 56 KB every 100 ms. It came over one TCP connection, and with
 stock congestion control (CUBIC) and 1% loss, an 80 ms connection carries about a third of that. The stream must also keep working
 through TLS and HTTP proxies, and without any setting in the kernel. [The documentation](../internal/node/relay/README.md#lossy-links) says what was built.

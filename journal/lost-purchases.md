@@ -1,5 +1,7 @@
 # Purchases that the load generators lost
 
+> Area: testing. The purchases that ended unanswered or dropped were lost by the load generators, and not by the nodes.
+
 **The problem.** Runs with faults ended with purchases that were unanswered, or dropped with most of their life left. If the nodes
 had lost them, that would break a promise. In all three cases below it was our own load that had stopped trying.
 

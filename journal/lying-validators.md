@@ -1,5 +1,7 @@
 # What one lying validator could do to the first core
 
+> Area: consensus. What one liar could do to the first core, and what it still can.
+
 The first core checked everything that a partial block claims, and none of the forged payments, receipts or
 roots that we tried got through. What a reading for weaknesses and a property test found lay elsewhere: in
 the places where Raft, or our code around it, believes a peer about the *log*.

@@ -1,5 +1,7 @@
 # Maps, squeezed regions, and clients that are somewhere
 
+> Area: testing. Uneven maps, one thin link for a whole region, and clients that pay for their distance.
+
 **The problem.** An independent review found, on separate hosts, that whole regions fall behind when their shared link shrinks, and that a slow read node
 is worse for its shops than a dead one. `bench` could show neither. It had one even map, limited each node's link on its own, and let a client reach
 any node in no time, so a wallet in a region that was cut off could pay through another continent for free.

@@ -1,5 +1,7 @@
 # Measuring a purchase's wait
 
+> Area: testing. What a wait is, and on whose clock.
+
 A wait runs from a purchase's first *scheduled* send to the event at its shop. The generator's own lateness
 is therefore inside every figure, and is reported beside them as `send_lag_ms`. At 25,000/s its p99 was 2 ms.
 

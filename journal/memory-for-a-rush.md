@@ -1,5 +1,7 @@
 # Can a node have its reserve without a setting?
 
+> Area: speed. The reserve stays a setting, since taking it once a rush has begun does harm. Both were built.
+
 **The problem.** [`reserve-memory`](the-slowest-percent.md#the-reserve) is off by default, and a sudden rush is much slower without it.
 Five validators in regions, on one 32-core Zen 3, went from idle to 100,000 a second of the retail mix with bursts, for 10 s. These are single runs of 8eab6d85.
 

@@ -1,5 +1,7 @@
 # Mending the brakes
 
+> Area: speed. Crowds after a halt or a rush are spread and paced. Small MTUs and floods of questions get fewer payments refused. For longer routes and slow syncs that is unproven.
+
 Four replacements of admission had lost to it, so its faults were traced and mended one by one. Real runs are from a busy machine unless they say otherwise.
 
 ## Named states
@@ -148,3 +150,11 @@ Two seeds had suggested that both were worse, and one had 1,756 late verdicts. W
 
 The mean of six seeds fell from 48% to 37%. No part brings it back, so none was taken out. The fall seems to come with the two parents and the wallets' rules, but three seeds cannot settle that.
 In both builds seed 1 of `region-thin` revokes about 2,000 payments.
+
+## What was open at commit 55fcbc4c
+
+Validators fail and return at that load. Some thousands of sends are refused needlessly, and go through another lane. Shown by `hosts/process-faults.json`.
+
+All validators lose power. Blocks are final soon after a majority's return, but the retries can then overload the chain, above all a gateway's. At 5,000 a second, one real run of three refused 1,830 sends, on a starved host. At a simulated 100,000 a second, lanes refuse for about ten seconds, and a thousand purchases expire. Shown by `majority-returns.json`, `hosts/majority-returns.json`.
+
+19 of 40 validators vanish or are cut off, and return, all on one machine. Lanes refuse for seconds after the return. Verdicts take up to 2.7 s, and some accepted payments can be dropped. Shown by `many-vanish.json`, `scripts/test strict`.

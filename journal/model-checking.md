@@ -1,5 +1,7 @@
 # Model checking old disks and epochs
 
+> Area: testing. Rejoining and the change of epoch in spin, and what had to be left out for it to finish.
+
 **The problem.** The first rule for rejoining passed the simulator and still forked the chain, because no schedule that the simulator drew restored enough disks behind the right
 partition. The change of epoch adds new ways to forget a promise. We wanted every order of events on a small network. [model/](../model) has the result.
 

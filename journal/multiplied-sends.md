@@ -1,5 +1,7 @@
 # Clients that made seconds out of a hiccup, and lanes that returned behind a gap
 
+> Area: clients. A client waits out a short halt, and leaves a node at its first refusal. A lane that returns numbers afresh.
+
 **The problem.** On 40 hosts, failures that held the chain up for a few hundred milliseconds made some shoppers wait 2 or 5 s. An independent review traced that to several causes, of which three are cured here.
 
 1. **A halt multiplied purchases.** A node is stale after 450 ms without a partial block, but its lane accepts for 900. A client took each stale answer for a failure, and sent through the next lane at once,

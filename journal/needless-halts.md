@@ -1,5 +1,7 @@
 # Three halts of a majority that could have run
 
+> Area: consensus. A late answer with history is used, rounds do not rise during a wait for witnesses, and wall clocks may be centuries wrong.
+
 An independent review reproduced three ways in which a connected majority with sound disks finalized nothing. The times below are those of the
 tests in `internal/protocol/consensus`, which run real cores in virtual time.
 

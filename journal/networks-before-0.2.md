@@ -1,5 +1,7 @@
 # Real networks
 
+> Area: speed. Earlier builds with packet loss and thin links.
+
 What was measured with packet loss and thin links. [The network](../docs/architecture.md#the-network) explains the design. **Some aims are missed**, and those figures are in bold.
 
 ## Four kinds of thin links

@@ -1,5 +1,7 @@
 # One table for a lane's nonces
 
+> Area: consensus. A lane looks a nonce up in one table, not in one for each expiry. The gain was not measured alone.
+
 **The problem.** A lane remembers each send until its purchase expires, so that the same bytes get the same acceptance and a nonce
 used for another purchase is refused. The first version kept one map for each second of expiry, which made forgetting free: drop the map.
 But a reused nonce can come with any expiry, so a look-up had to try every map, and a new payment, the usual case, missed in all of them.

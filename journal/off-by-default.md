@@ -1,5 +1,7 @@
 # Settings that are off by default
 
+> Area: releases. Why four settings that have no entry of their own are off.
+
 We read every setting of the validator, the read node and the index. Only two of those that are off by default said why in the code. Each now does, in `internal/cli`, and names its entry.
 Four had no entry, because no trial lay behind them. These are the reasons, and none was measured.
 

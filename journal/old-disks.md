@@ -1,5 +1,7 @@
 # Old disks on a whole minority
 
+> Area: consensus. A whole minority of disks may be old. A marker in the host's memory lets most restarts prove that theirs is not.
+
 **The problem.** Promise 1 says that no final block is lost while a majority survives with its disks, whatever happens to the other disks.
 The first design ([forgetful-disks.md](forgetful-disks.md)) assumed that at most an eighth of the disks were old: 5 of 40. A review restored six from a backup
 and forked the chain. 21 validators finalized alone; six of them then restarted on old copies and could reach only the 19 that had never seen those blocks.

@@ -1,5 +1,7 @@
 # One checker of histories
 
+> Area: testing. The audit's planted lies against `lab/check`, the rules that were ported, and what its deletion cost.
+
 ## The problem
 
 `audit/` was a second checker with its own ledger, load and launcher: 6,180 lines, written from the documents alone. Every change of format had to be written into it,

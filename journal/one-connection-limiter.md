@@ -1,5 +1,7 @@
 # One connection limiter
 
+> Area: clients. The API, the index and the peers' port share one rule for who loses a connection.
+
 **Problem.** The API, the index and the peers' port each had a `lobby`, of 359, 111 and 52 lines. All three meant "when full, the address with most gives one up", and each had been mended alone.
 The API's other limits were methods on its connections and calls, so none could be used or tested without a server.
 

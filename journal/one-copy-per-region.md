@@ -1,5 +1,7 @@
 # One copy for each region
 
+> Area: speed. Every lane that is not quiet sends through a relay in each distant region.
+
 **The problem.** In [the mixed design](spreading.md), an ordinary lane sent each sub-block to all 39 other validators. So the link between two regions carried it eight times,
 about 50 Mbit/s at the full rate. When those links were cut to 25 Mbit/s on separate hosts, the chain fell to 1,056 payments a second and dropped 11,155 that it had accepted.
 

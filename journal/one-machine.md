@@ -1,5 +1,7 @@
 # Forty validators on one machine
 
+> Area: speed. Forty validators on 32 cores.
+
 **The problem.** On separate hosts a validator spends about 30 µs on a payment at 25,000/s. With 40 on one 32-core virtual machine, the
 first build spent 100 µs at 5,000/s, and its provisional p99 was 342 ms. Two rates showed a fixed cost of about a third of a core for each
 validator, which is 13 of the 32 cores, and about 25 µs for each further payment.

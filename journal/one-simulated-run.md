@@ -1,5 +1,7 @@
 # One simulated run that has everything
 
+> Area: testing. The benchmark's scenario files in the simulator, with load, limits, failures and clients together, and how near that comes to hosts.
+
 **The problem.** The simulator passed a change that took "13 validators become 80 ms slower" from half a second to five on hosts. Its drill for that event gave 322 ms.
 An independent review found why. Drills had failures and retrying clients, but 1,000 purchases a second, free processors and no packets. The loaded weathers had limits, but no failures and no clients that retry.
 The fault needed all of them: a TCP window that is too small for the longer way, admission that takes the lateness for a full network, and clients that then sleep.

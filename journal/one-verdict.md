@@ -1,5 +1,7 @@
 # One verdict, and a no only on a proof
 
+> Area: clients. One function says paid, no or undecided, and a no takes a proof.
+
 ## The problem
 
 Six places in each library decided whether a payment had failed for good, and two kinds of poll stood in for the missing proof. Reviews and their scripts showed what that cost:
@@ -23,7 +25,7 @@ A denial and an unconfirmed expiry are inputs too, but lead only to *undecided* 
 | an expiry in version 4 | One node's word, as before. Never an answer. Two nodes, and never one. | Two. A client with one node gets `ErrUnproven` at once, where it used to get an answer that could be false. |
 | a late act | Two nodes. Or hash the governance state, and compare with the hash in any proof of absence. | The hash, since the commands have one node by default. A case's version is in a record, so it still takes two. |
 | earlier rows of a payout | A receipt or a record for each, at 50 calls of a node's rate. Or send them again for a proven decline. | Proofs for up to 256 rows, and beyond that the ledger. Its declines show in the payees' histories, so it comes last. |
-| a dry run, and the refusal of a payout | They send nothing, and a missing record has no proof. | They still compare nodes, and say nothing that is safe to pay afresh. |
+| a dry run, and the refusal of a payout | They send nothing, and a missing record has no proof. | They still compare nodes, and [mark what that leaves unproven](bugs/a-dry-run-stated-a-nodes-word-as-fact.md). |
 | the id of a saved purchase in Go | An `UnmarshalJSON`, which would cost a struct that embeds a purchase its other fields. A field that `Prepare` sets, which refuses any edit in memory. A field that only `Save` sets. | The last. A restored purchase no longer equals its original under `==`. |
 | an offline phone's second tap | Sign a spare attempt with a random number, which no other call could take up. Or let the gate make the purchase. | The gate, which has seen the decline. |
 | live lanes | The signers of a certificate, which an idle client lacks. Or the nearest lane and the two proposers of a status. | The status, which the client fetches anyway for the time. |

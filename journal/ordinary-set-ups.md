@@ -1,5 +1,7 @@
 # Ordinary set-ups
 
+> Area: clients. Switchovers, proxies, mounted secrets, slow webhook endpoints and balances at a recent block.
+
 **Problem.** We tried other projects' bug reports on running networks of 248c536e. The ledger was never wrong, but its surroundings broke. Each figure is from one or two runs on a shared machine.
 
 | trial | 248c536e | now |

@@ -1,5 +1,7 @@
 # Refusing early without knowing the capacity
 
+> Area: speed. The first gate: no configured capacity, and signature checks do all the waiting.
+
 **The problem.** Under overload a validator must refuse at once, and within capacity refuse nothing. Capacity depends on the
 slowest validators of the majority, on their neighbours, and on the traffic, so it cannot be configured. Load can step from
 nothing to four times capacity in an instant, and an accepted payment has 500 ms to get in.

@@ -1,5 +1,7 @@
 # P-256 in vectors
 
+> Area: speed. Cards are checked in batches, with a hint that needs no trust. The bounds of that arithmetic, and why hints for Ed25519 lost.
+
 ## The problem
 
 Cards and phones' secure chips sign with P-256. Every validator checked each such signature alone with `crypto/ecdsa`, in about 100 µs, where an Ed25519 signature takes 4.
@@ -76,7 +78,6 @@ A whole validator's µs a payment, from `kestrel bench --p256-percent`:
 
 The EPYC's host took time away in the first three runs without cards, so its ratios are of the last runs. In the last row all cards were an overload: 23,500 a second became final, the rest were refused, none was dropped, and the slowest verdict took 1.07 s.
 With so few validators each checks a quarter or a third of the cards at its door, without a hint. With forty it is a fortieth, which was not measured.
-A batch is cut at 512 counted signatures, so it holds 171 cards. One of 512 would save about 3 µs a card, but take three times as long, which a partial block may have to wait for.
 
 The load makes a card's payment in 8.4 µs, and a plain one in 4.1 (`BenchmarkSigning`). So it needed no change.
 
@@ -111,6 +112,27 @@ Not tried: affine sums with a shared inversion, which need half the products but
 | Cards and forgeries through validators with three different verifiers | `TestValidatorsWithDifferentVerifiersAgree` |
 
 The author planted 27 faults in the Go code, and the tests found 24. Two of the rest got tests: an r that is no point's x, and the last s that counts as low. The third removes a guard against three zeros, which no point of the curve can reach.
+
+## Larger batches, which lost
+
+The ratios of 2.1 above were over the aim of 2. In a profile with IFMA, at 6,000 a second on four validators, P-256 took 22% of a validator's time: 12 points with hints, and 10 at the door. Most of that is in the kernels.
+The scalars and the blending of points took about 1% each. So the one large thing left was that a batch is cut at 512 counted signatures, and so holds 171 cards.
+The commit "validator: fill a batch of cards by their number while nobody waits" made that 512, and the next removed it.
+
+These are four validators at 25,000 a second with `--bursts 2500/1s`, on 16 cores of a quiet EPYC with AVX2, in three alternating runs. The run without cards had the other 16 cores.
+
+| | 171 cards | 512 |
+|---|---|---|
+| a validator's µs a payment, no cards | 39.9 / 40.5 / 40.1 | 41.8 / 40.3 / 39.2 |
+| all cards | 75.3 / 73.4 / 73.9 | 73.4 / 72.3 / 70.1 |
+| times | 1.89 / 1.81 / 1.84 | 1.76 / 1.79 / 1.79 |
+| the median wait with all cards, ms | 84 / 84 / 84 | 88 / 87 / 87 |
+| its p99 | 179 / 186 / 162 | 161 / 166 / 170 |
+
+It saved 2 µs, less than we guessed, and cost every tap 3 ms. The aim is met here without it. The earlier 2.1 in this setting was from before the subroutines, and on 32 cores.
+
+**Three validators in an overload still miss it.** Offered 20,000 a second on two shared cores with IFMA, they took 22.3 / 21.9 / 23.1 µs without cards and 48.1 / 50.9 / 48.8 with them: 2.1 to 2.3 times.
+Each checks a third of the cards without a hint, and over half of the purchases were refused, whose cost is counted against those that were paid. Larger batches were not tried there.
 
 ## Hints for Ed25519, which lost
 

@@ -1,5 +1,7 @@
 # A paced replay of one validator
 
+> Area: testing. One validator's stages under the recorded sub-blocks of 40 lanes, at their pace.
+
 **Problem.** Rates above 200,000 a second could be tried only on 40 hosts. An earlier replay timed a validator's stages one after another, so it could not show them competing for processors, or for the lock on execution.
 
 **Options.** A real validator among 39 recorded peers would be the true test. But votes, heartbeats and acknowledgements answer what the validator has just said, so they cannot be played from a recording: it needs 39 live peers that skip the checks and the execution.

@@ -1,5 +1,7 @@
 # Showing 'paid' when it is streamed, or only when it is locked
 
+> Area: consensus. 'Paid' shows when it is streamed, not only once it is locked. Both were built.
+
 A partial block can be shown as soon as a validator has checked it, or once a majority has signed it.
 The second never revokes anything. A model of the rotation put its price at about 15 ms at the 99th percentile.
 Both were built. Commit 757c055 holds the loser, behind `KESTREL_TRIAL={"ShowLocked":true}`.

@@ -1,5 +1,7 @@
 # A start on a full disk
 
+> Area: state. Why Pebble panicked at a start on a full disk, and which exit status stops the unit.
+
 An independent review saw a validator panic inside Pebble when it started on a nearly full disk, in 2 of 504 starts. Go exits with 2 after a panic, and the unit took
 2 for a mistake in the settings. So the node would have stayed down after room was made.
 

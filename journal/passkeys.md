@@ -1,5 +1,7 @@
 # Passkeys
 
+> Area: state. A P-256 key endorses a one-off send key, so a tap needs one prompt. What a fifth of such payers cost.
+
 Phones' secure chips and passkeys sign only with P-256, and ask their user each time. But a payment is signed for one lane, and a client
 that hedges or fails over signs again. A second prompt, some 100 ms after the first, would make both useless.
 

@@ -1,5 +1,7 @@
 # Following the bottleneck past 100,000 a second
 
+> Area: speed. Following the bottleneck on separate hosts.
+
 All of this ran on [40 validators of eight cores](hosts-before-0.2.md#more-load) in five regions.
 
 ## The waits broke before anything was busy

@@ -1,5 +1,7 @@
 # One order, one purchase
 
+> Area: clients. A salt keeps two orders apart, and the shop's request makes two taps one purchase.
+
 ## The problem
 
 A purchase's id was the hash of its payer, payee, amount, reference and expiry, and the wallet set the expiry to ten seconds

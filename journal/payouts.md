@@ -1,5 +1,7 @@
 # Paying many rows, each once
 
+> Area: clients. Rows that are paid once without a local file, one proof for a payroll, and 10,000 calls of the SDK at once.
+
 ## The problem
 
 248c536e had no command for a payroll. One of 10,000 written by hand took 8 s through validators and 65 s through read nodes with the limits of `deploy/`,

@@ -1,5 +1,7 @@
 # Performance
 
+> Area: speed. Earlier builds' targets and runs.
+
 Every target, with what was measured. Waits are in milliseconds, from the wallet's scheduled send to the event at the shop's read node;
 [Benchmarking](../docs/testing.md#benchmarks) defines them and the load. Every run had 3 million accounts and its history [checked](../docs/testing.md#checking-a-history), and
 every run is listed, separated by slashes. **Misses are in bold.** Each table names its commit; later commits changed how overload is

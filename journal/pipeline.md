@@ -1,5 +1,7 @@
 # From the door to the shop at 250,000 a second
 
+> Area: speed. Only the moving of money is serial. Bodies are written once, the index is read by the page, and packets go in batches.
+
 **The problem.** Once signatures were checked in vectors, the rest of a payment's path set the limit. A partial block was executed, hashed and encoded on one goroutine
 by the proposer, then by a follower, and then decoded and executed by each read node. Each body was written three times. A payment allocated 6.8 KB, and each packet took a system call.
 

@@ -1,5 +1,7 @@
 # Executing side by side
 
+> Area: speed. Superseded. A proposer named the sub-blocks of a long execution ahead, so that all validators executed side by side.
+
 **Superseded: previews have been deleted,** and were last in 010fa04. They acted only above about 125,000 payments a second, and an independent review could measure no gain from them.
 
 **The problem.** When execution was the bottleneck, validators answered `cut_off` although nothing had failed. The simulator's weather `overload-execution-slack`

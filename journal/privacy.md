@@ -1,5 +1,7 @@
 # Keeping accounts private
 
+> Area: clients. One table of who may read what, logins that work at one host, and what proofs and errors gave away.
+
 **The problem.** A trial as a payment processor read a shop's sales and an employer's salaries from a read node, without a token. A closed node's tokens each read everything.
 Closing nodes is no cure, since any stranger must be able to pay. [Privacy](../docs/privacy.md) describes the result. Only the chosen options were built; the others were ruled out by reasoning.
 

@@ -1,5 +1,7 @@
 # Proofs of absence
 
+> Area: state. Each closed second and the paid links are tries of fingerprints under the state root, so one page proves a no.
+
 ## The problem
 
 "Paid" had a proof, and "expired" was a node's word. The libraries asked a second node, but a client with one node, or with only one that still held that time, could be told
@@ -9,7 +11,7 @@ purchases in the very block that completes the second, so no root ever held a co
 ## The choice
 
 When a second closes, each node hashes the 8-byte fingerprints of its purchases and paid requests into a trie. A tree with a leaf for every second holds those roots, and the state root holds that tree's.
-The history index already had the fingerprints, one row a second, so a proof reads one row and 32 small ones. [The format](../docs/version-5.md#proofs-of-absence) has the rest.
+The history index already had the fingerprints, one row a second, so a proof reads one row and 32 small ones. [The format](../docs/protocol.md#proofs-of-absence) has the rest.
 
 | option | why not |
 |---|---|
@@ -67,3 +69,7 @@ A till's payment becomes a sale with 9 bytes of details. The libraries spare it 
 
 Other purchases have a salt of 64 bits, and their ids need the payer too. A capture's or a refund's salt has 32, but its id covers that of its hold or payment.
 A link from before the switch keeps its 40 bits, and is in the trie until 14 days after its expiry. Leaving it out would take its proof away.
+
+## What was open at commit 55fcbc4c
+
+A link that was made before version 5 has only 40 random bits. After the switch, a stranger who guesses its terms can search those, and learn who paid it, until 14 days after its expiry. Shown by `TestKnownIssueALinkFromBeforeVersion5CanBeGuessed`.

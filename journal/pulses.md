@@ -1,5 +1,7 @@
 # Noticing a silent proposer
 
+> Area: consensus. A silent proposer is missed by its pulses, not by its progress. The timers before and after.
+
 ## The problem
 
 A killed process closes its connections, and the failover starts at once. A proposer that froze or lost power was missed only after 230 ms without

@@ -1,5 +1,7 @@
 # Racing a late upstream, and sparing the validators
 
+> Area: clients. A late upstream is raced, not waited for, and a validator feeds one read node.
+
 Two problems changed the tree of read nodes together. [The documentation](../internal/protocol/tree/README.md#the-tree) has the rules that resulted.
 
 1. When a region's validators vanished without closing their connections, its read nodes were silent for about 370 ms. They waited 200 ms before they blamed

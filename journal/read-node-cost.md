@@ -1,5 +1,7 @@
 # What a read node costs
 
+> Area: clients. A read node's cost was its wake-ups.
+
 The problem: 40 validators and 300 read nodes at 2,500/s saturated a quiet 32-core machine. Each read node took
 0.06 of a core, of which its payments explain about 0.012. The aim was 0.015 for the rest.
 

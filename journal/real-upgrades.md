@@ -1,5 +1,7 @@
 # Real upgrades, and one table of versions
 
+> Area: releases. Testing an upgrade with the previous release's own programs.
+
 The runbook's test rehearsed an upgrade with two builds of one source, which differed in a constant. It could not notice a message that an old peer rejects, a row that an
 old build cannot read, or a setting that had gone. A trial of a sketched version 3 had shown the first of those: without a gate, the first upgraded validator never rejoined.
 

@@ -1,5 +1,7 @@
 # One set of cases for four clients, and tests in place of seeds
 
+> Area: testing. One set of cases for four copies of the client, the Go client in the load, and readable tests in place of the simulator's seed numbers.
+
 **The problem.** An independent review of the tests found two kinds that promised more than they held. The client's rules for retrying exist four times, each copy had tests of its own,
 and [two](multiplied-sends.md) [bugs](lost-purchases.md) hid in the differences. And the simulator's regression test was a list of eight seed numbers.
 

@@ -1,5 +1,7 @@
 # One store for all state that outlasts a payment
 
+> Area: state. All lasting state lies in one log of records, with one proof and one bound on its growth.
+
 ## The problem
 
 Holds, keys with budgets, guardians, freezes, requests and payouts each need state beside the balances. Each would have needed its own

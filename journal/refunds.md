@@ -1,5 +1,7 @@
 # Refunds that are safe to retry, without the ledger's help
 
+> Area: clients. Before version 5, rival refunds share an id, so a retry or a race never gives back too much.
+
 A shop needs a `refund` that it can call again after a timeout, a crash or a week, and that never gives back more than was paid.
 The ledger cannot enforce that limit: at 25,000 payments a second, 90 days are 194 billion payments, and validators remember each for a minute.
 An index remembers them all, but lags. [docs/refunds.md](../docs/refunds.md) describes the result. This entry says why it has that shape.

@@ -1,5 +1,7 @@
 # Refusing the programs of 0.1.0
 
+> Area: releases. Why version 3 refuses the programs of 0.1.0, and which it cannot recognize.
+
 ## The problem
 
 0.2.0 promised that wallets and tills of 0.1.0 keep working in version 3. They know nothing of splits, holds, second attempts or new reasons. So a node guessed from each subscription whether

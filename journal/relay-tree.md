@@ -1,5 +1,7 @@
 # The relay tree
 
+> Area: clients. How the tree forms, repairs itself, and knows that it is stale.
+
 The problem: thousands of read nodes need every partial block at once, validators must not feel them, and
 any relay may die, pause or lie. [The documentation](../docs/architecture.md#read-nodes) says what was built. This is how it got there.
 

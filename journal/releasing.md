@@ -1,5 +1,7 @@
 # What a release holds, and what a shop links
 
+> Area: releases. Two programs, a client without go-ethereum, reproducible builds with C, and what an answer may cost a client.
+
 An independent review tried to install Kestrel as a stranger would. No build could say which it was. The only program held the simulator, a plotting library and a way to
 delay a validator's traffic. The Go client could not be fetched, could not read a key file, and linked go-ethereum, which is under the LGPL. A fresh clone of the SDK packed into a package with nothing to import.
 [Releases](../docs/releases.md) says what is true now. All figures are from one busy 32-core machine.

@@ -1,5 +1,7 @@
 # Remembering the capacity
 
+> Area: speed. One estimator keeps a capacity apart from a brake, so that idle links after a flood are not taken for room.
+
 **The problem.** When the links between regions shrank on separate hosts, the chain collapsed and did not recover. After a halt, lanes needed 2.6 s to get back to the full rate.
 And the choice between `cut_off` and `overloaded` had grown to four timers, one for each finding. We suspected one cause behind the first two, but the simulator's small weathers showed neither.
 

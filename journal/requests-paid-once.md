@@ -1,5 +1,7 @@
 # Requests that last, and are paid once
 
+> Area: clients. A mark in the salt lets the ledger pay a request once, also for older wallets, and a record outlasts the history.
+
 ## The problem
 
 In a trial of 248c536e as a payment processor, two accounts paid one request and both were charged. A payer who was declined and topped up was declined again,

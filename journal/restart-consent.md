@@ -1,5 +1,7 @@
 # A restart needs its validators' consent
 
+> Area: consensus. A restart by the operators' keys counts only once the validators that it keeps have stopped at its base.
+
 ## The problem
 
 When a stolen key stalls the chain, the operators sign a restart: an act that names a partial block and begins an epoch after it. Signing with offline keys takes hours, and the act was valid for ever.

@@ -1,5 +1,7 @@
 # Retired keys, removed validators, and changes that would halt the chain
 
+> Area: consensus. A validator without a seat still hands over history, and a change that would halt the chain is refused.
+
 **Decision.** A validator without a seat keeps running, and gives certified history to validators that are stuck, in the calls that already carried proofs of epochs.
 Its old key is retired by a command that first checks that the disk has the new epoch's proof. A lane refuses a change of validators while no majority of the new committee is ready.
 [The documentation](../internal/protocol/consensus/README.md#validators-without-a-seat) describes the result.

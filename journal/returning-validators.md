@@ -1,5 +1,7 @@
 # Where a returning validator's time went
 
+> Area: consensus. Seven delays in a return, and neighbours that fetch across a distance only once.
+
 ## The problem
 
 When a majority needed validators that had missed 20 s at 25,000 payments a second, finalizing resumed after 3.3 to 3.9 s on separate hosts, and 2.4 to 2.9 s on one machine.

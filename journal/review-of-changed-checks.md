@@ -1,5 +1,7 @@
 # Checks that were changed after they had failed
 
+> Area: testing. A second reading of the checks that were changed after they had failed.
+
 Several checks were changed before 0.2.0 without the second reading that [the rules](../CONTRIBUTING.md) ask for. A model that had not made them has now read each. That is no outside audit.
 
 | change | judgement | now |

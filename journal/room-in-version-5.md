@@ -1,5 +1,7 @@
 # Room in version 5
 
+> Area: releases. Reasons, indexes and versions grow into bits that were always zero, and the chain names its oldest client.
+
 ## The problem
 
 The formats of version 4 were full. A reason for a decline had four bits, and all 15 were taken. A receipt's index had 16 bits. The header had no version and no spare field.

@@ -1,5 +1,7 @@
 # Rotating Raft's leader, and keeping what a dead proposer streamed
 
+> Area: consensus. A term has one owner, an announcement is an ordinary append, and whoever holds the most succeeds a dead proposer.
+
 **The problem.** The starting design had measured, in a model, that a successor should campaign on seeing the closing
 partial block, and that partial blocks must also be announced outside Raft. It left open how a successor adopts what
 the dead proposer had streamed, since Raft's vote replies carry no entries.

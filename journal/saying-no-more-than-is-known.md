@@ -1,5 +1,7 @@
 # Commands and pages say no more than they know
 
+> Area: clients. Commands and pages deny only what they have looked for, and webhooks end with their token.
+
 Trying the product as a new user would found a family of faults: "no" where the truth was "I did not look", and "Live" over old data. Each invites a second payment.
 
 | fault | options | chosen, and why |

@@ -1,5 +1,7 @@
 # The scorecard of 0.2
 
+> Area: speed. The simulated rows that have become worse, mostly on links that are too thin.
+
 All 5,108 simulated runs were made at 63cea67a, and none broke a rule of safety. [The earlier record](results/scorecard-83887e5e.jsonl) is from 83887e5e, 214 commits before 0.1.0.
 Of 687 rows, 33 are better beyond their noise, and these 13 are worse. The simulator has changed too, so a difference need not be the product's. [Two were traced](#the-two-worst-rows).
 

@@ -1,5 +1,7 @@
 # A judge that hides nothing, and a scorecard
 
+> Area: testing. A simulator's judge that counts every kind of miss and times verdicts at current nodes, and a table that knows its noise.
+
 **The problem.** An independent review found three ways in which the simulator flattered the system.
 
 - A run ended at its first miss. Under overload that was usually a needless refusal, so a late verdict or a drop after it was never seen.

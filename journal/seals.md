@@ -1,5 +1,7 @@
 # Seals
 
+> Area: consensus. A fourth level that withstands lying validators: why two rounds, why handovers, and what it costs.
+
 Final rests on a majority, so one lying proposer could give two shops contradictory final payments. A seal is a later word on the same block from more than two thirds of the validators. The rules are in [docs/seals.md](../docs/seals.md).
 
 ## Decisions

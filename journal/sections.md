@@ -1,5 +1,7 @@
 # Later accounts, and snapshots in pieces
 
+> Area: state. Accounts and snapshots come in sections that are checked alone. Addresses are stored and sent once, a checkpoint copies nothing, and frames name every account by number.
+
 ## The problem
 
 A review measured a ledger of 3 million opening accounts and 27 million later ones. Loading it took 38 to 45 s, payments executed five times

@@ -1,5 +1,7 @@
 # Taking the serial work off a payment's path
 
+> Area: speed. Sub-blocks are prepared as they arrive, roots and merges run beside the loop, and read nodes relay before they execute.
+
 A payment waits while its partial block is executed by the proposer, then by a follower, then by each read node on the way down the tree.
 Each did that on one goroutine, and passed nothing on until it had finished. [At 100,000 a second](past-100000.md) those times were most of the wait.
 

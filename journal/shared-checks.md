@@ -1,5 +1,7 @@
 # Who checks the payers' signatures
 
+> Area: speed. Superseded. On a busy chain each payer's signature was checked by only some validators. Both designs were built and measured, and a rule for overload turned out to be a trap.
+
 **Superseded: the sharing has been deleted.** It won the first comparison, was then [switched off](#switched-off), and was last in 010fa04. Every validator checks every signature.
 
 On a busy chain each payer's signature is checked by only some validators. That design was built as cfd5e35, taken out again by 185cc01 because it had not been tested under faults,

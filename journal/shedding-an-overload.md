@@ -1,5 +1,7 @@
 # Shedding an overload
 
+> Area: speed. Refused wallets wait longer, new purchases go first, and a backlogged validator does not take over.
+
 On 40 hosts, a ramp to 160,000 a second at 248c536e turned 4.5 million purchases into 12.8 million sends. Goodput fell by a fifth, 1,126 accepted payments were dropped, and shoppers waited up to 10 s after the rush.
 The drops came with takeovers: a backlogged validator became the proposer, and closed a block without the sub-blocks that it was still checking.
 

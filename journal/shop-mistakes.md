@@ -1,5 +1,7 @@
 # Mistakes that a shop can no longer make
 
+> Area: clients. One call says whether a request is paid, refunds and requests have different salts, and the largest payments' webhooks go first.
+
 An independent review wrote a shop from the documents alone, at commit 7961096. The ledger held, but the layer above gave wrong answers about money.
 Each could have been met with a sentence in a document. This entry says what was done instead. The figures are from one shared machine that was busy with other work.
 

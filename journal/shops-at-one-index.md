@@ -1,5 +1,7 @@
 # Keeping shops apart at one index, and saying why it does not follow
 
+> Area: clients. Tokens keep each shop to its own accounts, a new route is closed by default, and the index says why it does not follow.
+
 **The problem.** An independent review ran the runbook as a payment processor would. An index that had been given a token for closed nodes served every payment
 to anyone, and its one token managed every shop's webhooks, so it could not be offered to merchants. Closing a read node also stopped the index, which
 logged nothing and advised an archive. The runbook and the alerts did not mention the index at all.

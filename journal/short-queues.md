@@ -1,5 +1,7 @@
 # Links with short queues
 
+> Area: speed. A short queue drops instead of delaying, so repairs counted as lateness, and full links got no parity. Superseded.
+
 *Superseded by [a congestion window](congestion-window.md), which made its rules about repairs and parity needless.*
 
 **The problem.** [Admission by lateness](lateness.md) was built in the simulator. On 40 four-core virtual machines it held with 3% loss and on links of 100 Mbit/s, which the

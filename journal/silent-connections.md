@@ -1,5 +1,7 @@
 # Leaving a connection that has gone silent
 
+> Area: clients. A power loss closes no connection, and two Go clients kept theirs.
+
 **The problem.** A host that loses power closes no connection. To a client it is a node that has nothing to say, for ever, even once
 the node is back. [The API](../docs/api.md#events) tells clients to leave a silent node, but a killed process does close its connections,
 so killing nodes does not test that. It showed in the audit's run on separate hosts at ad1cbfd: after a power loss on every node, the audit's

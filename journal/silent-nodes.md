@@ -1,5 +1,7 @@
 # Silent nodes, for clients that are new, idle or quiet
 
+> Area: clients. Racing dials, and a watchdog for tills and quiet subscriptions.
+
 ## The problem
 
 Hedging serves a client that pays all the time. Phones and small tills do not. With frozen read nodes, on real processes at 248c536e:

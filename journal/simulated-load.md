@@ -1,5 +1,7 @@
 # Simulated load
 
+> Area: testing. Overload, thin links and packet loss in the simulator, and where promises 8 and 9 still break.
+
 Promise 8 says that an accepted payment has its verdict within 1.5 s. Promise 9 says that validators refuse what the chain
 cannot carry, and nothing else. [The simulator](simulator.md) tested neither under load: it ran no admission, and its
 processors, disks and links had no limits. Now every simulated validator runs the shipped limiter, and 2% of the seeds get a

@@ -1,5 +1,7 @@
 # Simulating forks, and faults during a half-sent restart
 
+> Area: testing. Drawn forks, faults during a half-sent restart, and what 15,000 more seeds found.
+
 The simulator drew no fork, and its half-sent restarts met almost no fault. This says what was added, and what it found.
 
 ## What was added

@@ -1,5 +1,7 @@
 # Simulating growth, first starts and restarts
 
+> Area: testing. Why neither checker saw founders outgrown or restarts come late, and what they find now.
+
 An independent review undid a final payment with lost disks on a minority, and killed a chain with a restart that was submitted late. 100,000 seeds of
 the [simulator](simulator.md) and the [model checker](../model/README.md) had passed. Neither could have failed:
 

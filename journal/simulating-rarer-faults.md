@@ -1,5 +1,7 @@
 # Simulating rarer faults
 
+> Area: testing. Six more weathers, what the judge had to learn for them, and what fresh seeds found.
+
 **The problem.** The simulator left out several faults that the manual tells operators to handle. Its restarts added no validator, clocks were right while a network grew, and no disk was lost beside keys that ran twice.
 No record was ever old, and no chain had a smallest unit. Once a key had run twice, it checked neither fences nor freshness.
 

@@ -1,5 +1,7 @@
 # A script for separate hosts, and the simulator beside them
 
+> Area: testing. A script for separate hosts that needs no coordinator, and why the simulator was more hopeful than they in six events.
+
 **The problem.** Every run on hosts had been put together by hand. Most recorded no history, and none could be repeated from the repository.
 So when the simulator passed a change that made a failure ten times slower on hosts, there was no routine way to hold one against the other.
 

@@ -1,5 +1,7 @@
 # The simulator
 
+> Area: testing. The seeded simulator, and the bugs that it found.
+
 Real processes give a few dozen faults a minute, and never the same one twice. The bugs that matter here need
 three or four faults in one order. So `internal/lab/sim` runs the shipping consensus, lanes, ledger, feed and choice of
 branch in one goroutine, on simulated links, disks and clocks. `go test ./internal/lab/sim` runs 1,000 seeds,

@@ -1,5 +1,7 @@
 # Sliced read nodes
 
+> Area: clients. A node for tills follows only its homes, from two parents at once, and checks what it must ask them.
+
 A full read node executes the whole country, so 4,000 of them would take 4,000 cores and see every rival's sales. [Homes](../docs/homes.md) let a parent prove a slice whole. This is about the node that follows one.
 
 ## Decisions
@@ -58,6 +60,31 @@ Each run's worst second was its first, for a reason that was not traced. With 2,
 **4,000 nodes have no result.** With four parents they filled 91% of the machine before any load, and some served no shop after 30 s. A process of 125 took 0.65 cores, each parent 1.3, and the load's shops 3.5.
 With eight parents and shared checks of signatures, they started and went through the scenario. That run was stopped by its time limit of 100 s while its history was being checked, so neither its waits nor its promises are known.
 
+A later series had 12,000 shops, and gave each process eight processors. Seeds 9101 to 9103 ran without sliced nodes and with 1,000:
+
+| | median | p99 | stolen | busy |
+|---|---|---|---|---|
+| none | 82 / 82 / 80 | 134 / 134 / 132 | 0.1% | 16% |
+| 1,000 | 103 / 102 / 98 | 566 / 315 / 179 | 4.1 / 2.8 / 0.9% | 48% |
+
+More processors were expected to shorten the queue, and the median did not move. The nodes add ten cores, so a second of processor time to each beat, which takes 32 cores 31 ms however it is divided. The p99 follows the stolen time.
+With 4,000, nine nodes served no shop within 30 s, so the load never began. That machine was nearly full, and the cause was not traced. One suspect is that a child over twelve partial blocks behind must queue for each one.
+`kestrel hosts` now runs sliced nodes, and `scenarios/hosts/sliced.json` is the run that one machine cannot make.
+
+**A hub behind 32 Mbit/s,** with one parent, 70 children in all and retail at 100,000 a second in five regions (seed 9110), took 13.5 Mbit/s for 9,262 receipts a second, 0.16 cores and 138 MiB.
+That is under half of a fifth, since busy shops and persons have no home. Its region's p99 was 5,126 ms and the others' 5,208 to 5,943: the host stole 18%, so the run says nothing about 300 ms. It had 11 violations, whose kinds were not kept.
+
+### Memory
+
+Short runs hid that the database's memtables grow to a full node's. Two `kestreld sliced` followed one home for 17 minutes, and took 78,000 receipts, which is over an hour's for 750 shops.
+
+| memtable | resident MiB after 1 minute; 17 | its own, without the program's file |
+|---|---|---|
+| 8 MiB | 65; 96 | 15; 46 |
+| 512 KiB | 67; 79 | 15; 28 |
+
+The other 50 MiB are clean pages of nearly the whole program, which all its processes share. So 64 is missed, and only a program without the index and the other roles could meet it.
+
 ### Where a node's time goes
 
 A node of a crowd took 5.8 ms a second, under four validators and almost without receipts, on a busy shared machine. The prototype took 5.
@@ -74,6 +101,18 @@ A node in its own process takes over twice that, which was not profiled. An idle
 | Check a proof once if both parents send the same bytes | Built. It can save at most half of the 6%, and was not measured by itself. |
 | Check several certificates together, or skip some | Not built: it would delay locks. |
 | Let the nodes of one process share their checks of headers and certificates | Built for benchmarks of over 2,000, whose report says so. It gains a real node nothing. |
+
+## Logins
+
+A node has no ledger, so it does not know an account's keys. Asking a parent for each event would block the stream, and asking each second would let a revoked key read for that second.
+But the slices have every change of a member's keys. So the node fetches them once, and forgets them before it shows such a change, or takes one back. Meanwhile it answers `behind`, and the client resumes from its cursor.
+A pending recovery takes effect at a time that depends on the chain's halts, which no slice has, so such an account is refused. All refusals read alike, though a member that has lately logged in is refused without the first `behind`.
+
+## Stripes and races stay
+
+Slices move tills off full read nodes, but every parent is one, and so is every node that wallets and indexes use. Those still take the whole stream from afar.
+With 1% loss one connection [fell 11 s behind](lossy-stream.md), where stripes had a p99 of 52 ms. And with stalling validators, one parent had [a p99 of 131 to 153 ms](two-parents.md), against 95 to 109 for today's rules.
+A sliced node's two streams work only because a slice is small. A hub's is not, and it has one connection to each parent, so it has not been shown to bear a lossy link.
 
 ## What failed
 

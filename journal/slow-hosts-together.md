@@ -1,5 +1,7 @@
 # Slow hosts: the changes together
 
+> Area: clients. Stalling hosts cost 7 to 15% of the p99, and quiet ones pay for that in processor time.
+
 [Two parents](two-parents.md), [validators that limp](limping-validators.md), [clients at two nodes](listening-at-two-nodes.md) and [executing ahead](executing-ahead.md) were each measured alone, and mostly on busy machines.
 This is their sum, at 1e5f0f2f against 01de7036. The two ran in turn on 32 EPYC cores, each with its own load, and with a seed that nobody had tried:
 

@@ -1,5 +1,7 @@
 # Telling a slow subscriber that its events are old
 
+> Area: clients. The node marks events that wait to leave its host, and the libraries mark all that are two seconds old.
+
 **The problem.** A loop that spent 250 ms on each partial block fell 120 behind in 20 s, and no event had `stale`. That held for `Follow` and for a bare WebSocket.
 The node judged an event when it queued it, by its own head. The libraries' `Pace` counted only the time spent waiting for events, and not the loop's own.
 
@@ -31,3 +33,7 @@ In three runs of each, side by side on a busy machine, the oldest unmarked event
 **Pings.** The WebSocket library answers a ping while it reads, and allows 5 s for that write. So a ping ended a subscription whose client read nothing for longer.
 Pongs now go through the outbox. The library cannot send one on request, so `pong.go` encodes the frame.
 That first wrote a client's pong beneath TLS, so a node's ping ended an idle Go client's connection. No test had pinged a client over TLS. The ping above found it, before any release.
+
+## What was open at commit 55fcbc4c
+
+A subscriber that has no library, and answers no pings or leaves them to a browser, gets old events without `stale` while they wait in its own buffers: for some seconds behind a slow loop at 300 payments a second, and longer with fewer. Compare their `seq` with the node's, as the libraries do. Shown by `TestKnownIssueBytesThatWaitAtAnEndThatAnswersNoPingsAreNotLate`.

@@ -1,5 +1,7 @@
 # A currency's smallest unit
 
+> Area: state. An odd amount moves only if it leaves its payer with a whole balance.
+
 **The problem.** A EUR chain took 0.000001, so one stranger's payment made a cafe's total for the day 22.000001.
 
 | where the unit comes from | |

@@ -1,5 +1,7 @@
 # Splits and holds
 
+> Area: clients. An amount is always what its payee receives, and a hold remembers its captures. What fees and ten million holds cost.
+
 The ledger knew one move, from one payer to one payee. A trial as a processor showed the cost: a pump took 100.00 and refunded the rest,
 a marketplace's three payments ended as paid, declined and paid, and nobody could earn a fee. [The guide](../docs/payments.md) says what was built.
 

@@ -1,5 +1,7 @@
 # Spreading sub-blocks
 
+> Area: speed. Quiet lanes send directly, and busy ones through relays. Three designs were run on separate hosts.
+
 **The problem.** [Each owner sent its sub-blocks to all 39 others](bodies-by-owner.md) over TCP. A lane with a quarter of 25,000 payments a second then needs about
 200 Mbit/s, and with 1% loss TCP's window on a long path is too small for it. A review saw 78,975 accepted purchases dropped at 1% loss.
 

@@ -1,5 +1,7 @@
 # SQLite's checkpoints run beside the writer
 
+> Area: clients. A second connection copies SQLite's log into the database, so that no commit holds up the webhooks.
+
 **The problem.** On SQLite, [webhooks](index-runs.md#webhooks) were as quick as on PostgreSQL at the median, but took 117 to 265 ms at p99, against an aim of 100.
 SQLite appends commits to a log, and the commit that finds the log full copies all of it into the database file. That is a *checkpoint*. Ours was set to 256 MiB,
 so that a page which changes often is copied seldom, and so one commit in some dozens took a fifth of a second.

@@ -1,5 +1,7 @@
 # Streams that stalled every ten seconds
 
+> Area: speed. BBR held busy streams up every ten seconds, so nodes ask for CUBIC.
+
 **The problem.** On separate hosts, at 150,000 a second and more, a shop's stream now and then stood still for about 200 ms.
 That was the largest part of [the slowest waits](the-slowest-percent.md#the-last-sitting).
 

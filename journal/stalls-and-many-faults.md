@@ -1,5 +1,7 @@
 # Stalls, and a check of many faults
 
+> Area: testing. The fault `stall`, and an index of faults for the check.
+
 **Problem.** On shared hosts the median one lost 12 to 14% of its time, and the worst over half. No scenario could say that. `uneven` slowed only validators, all of them, and for the whole run.
 Written as 3,000 short pauses, it excused everything near them, and the check of 1.2 million purchases ran for over ten minutes.
 

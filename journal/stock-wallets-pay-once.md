@@ -1,5 +1,7 @@
 # Stock Ethereum wallets pay once
 
+> Area: clients. A transfer that may execute gets its hash, and the calls around it wait instead of failing.
+
 **Problem.** ethers 6 sends a transfer in one batch with `eth_blockNumber` and `eth_chainId`, and throws without a hash if either fails. In a halt the first gave up after 1.5 s while the send was held for 2 s.
 An app that tried again took the next nonce: with halts timed for that window, 3 bills of 3 were paid twice. Batches were also answered as their calls finished, so ethers 5 showed 67 of 80 balances for the wrong account.
 

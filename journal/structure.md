@@ -1,5 +1,7 @@
 # Putting the house in order
 
+> Area: releases. Layers, words, and the test that holds them.
+
 The packages were written side by side, and `internal/` ended as a flat list of thirty-three. Their imports already pointed one
 way, but nothing showed it and nothing held it. They now lie in five folders, `state`, `protocol`, `transport`, `node` and `lab`,
 and `internal/boundaries_test.go` holds the rule. A folder for all the pure packages was the first idea. It fails because `genesis`,

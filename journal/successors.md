@@ -1,5 +1,7 @@
 # One chain id, one history
 
+> Area: consensus. Why a loss ends the chain id, and the holes that attacking that design found.
+
 ## The problem
 
 There were three ways to give up final blocks under one chain id: `disk trust`, a forced restart, and the setting `forks-settled-through`.

@@ -1,5 +1,7 @@
 # A host that was suspended
 
+> Area: consensus. The clocks count a suspension, so a node that wakes knows that it is stale.
+
 A node is current for a few hundred milliseconds after its last news, by a monotonic clock. On Linux that clock stands still while the host is suspended. An independent review
 suspected that a node which wakes would pass old state off as current. It did. With ten minutes of suspension given to the tests, a read node called itself current for another 409 ms,
 and a lone validator called the slot from before the suspension current. The index judged by the same clock. We could not suspend a real host, so the kernel's behaviour is taken from `clock_gettime(2)`.

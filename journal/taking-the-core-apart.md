@@ -1,5 +1,7 @@
 # Taking the core apart
 
+> Area: consensus. A log, an election, a mempool and one reader of delays in place of one type, and what each deletion cost.
+
 ## The problem
 
 `consensus.Core` had 173 methods and about twelve jobs. Its safety rules were methods of the same type as two dozen adaptive mechanisms, and those read each other's outputs.

@@ -1,5 +1,7 @@
 # Taking the replica apart
 
+> Area: state. The replica's reader became seven types, each with its own state.
+
 ## The problem
 
 At 248c536e `replica.Reader` had 194 methods in 30 files, and any of them could touch any of its state. Fourteen packages took all of it.

@@ -1,5 +1,7 @@
 # Every aim for a tap, in both libraries
 
+> Area: clients. Every aim for a tap, measured with both libraries; the price of a proof; faster heartbeats.
+
 The published waits came from clients that are always connected. [A script](../internal/lab/bench/README.md#timing-taps) now times whole sales by processes that are new or idle, with either library.
 It showed four misses. [The first tap](first-tap.md) has its own entry.
 

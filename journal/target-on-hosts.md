@@ -1,5 +1,7 @@
 # The whole target on separate hosts
 
+> Area: speed. The whole target for ten minutes on 82 hosts, each failure, a loss of power, and overloads.
+
 ## The questions
 
 Forty eight-core validators need ten times the cores of one machine, and only separate hosts can lose power or a real link.
@@ -128,4 +130,4 @@ No check found a wrong answer, or a lost or repeated payment.
 
 ## For whoever repeats this
 
-The reports are in [docs/results/hosts](../docs/results/hosts). Give the target's steps three minutes before the start. Refusals make histories large: the power run left 38 GB.
+The reports are in [results/hosts](results/hosts), and their names end in 63cea67a. Give the target's steps three minutes before the start. Refusals make histories large: the power run left 38 GB.

@@ -1,5 +1,7 @@
 # Ten thousand shops on one read node
 
+> Area: clients. Ten thousand subscriptions on one node.
+
 The aim: with 10,000 subscribed connections and 25,000 payments a second, a read node adds at most 20 ms at p99.
 The figures are from `BenchmarkShops` and `BenchmarkReturningShops`, one run each, with the clients in another
 process, on 32 cores that were also doing other work. The time runs from a partial block's showing to a

@@ -1,5 +1,7 @@
 # Making the tests take less time
 
+> Area: testing. Running the tests side by side without starving those on the real clock.
+
 `scripts/test` took 1,566 s on a shared machine with 32 cores, one step after another. An independent review found where the time went:
 617 s in the simulator, mostly for planted bugs, 298 s under the race detector, 223 s in the SDK and 185 s in the fuzzers.
 The aims were ten minutes for everything and three for a quick tier, with no test dropped or made weaker.

@@ -1,5 +1,7 @@
 # Where the slowest 1% of payments wait
 
+> Area: speed. At high rates payments waited for fresh memory and for handovers. Nodes can reserve their heap, and a successor asks for votes while it syncs.
+
 ## The question
 
 On 40 eight-core hosts the p99 of 'paid' was 304 ms at 100,000 a second and 2,416 at 250,000, while the validators had cores to spare.

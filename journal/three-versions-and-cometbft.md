@@ -1,5 +1,7 @@
 # Three versions and CometBFT on one machine
 
+> Area: speed. 0.2, 0.1, the first working version and CometBFT in one sitting.
+
 **The question.** How much more do 40 validators carry on 32 cores than in 0.1.0 and in the first working version, and is it four times CometBFT's rate?
 
 ## Without AVX-512

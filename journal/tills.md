@@ -1,5 +1,7 @@
 # Ten million tills
 
+> Area: clients. Handshakes take turns, and busy accounts get their receipts in binary. 400 read nodes miss 300 ms.
+
 A country needs 25,000 tills at each of 400 read nodes, at 100,000 payments a second, with 30% to one shop. A node took 16,000 connections,
 10,000 subscribers had cost 4.4 cores, and nobody had measured a storm of connections or a busy shop.
 
@@ -38,6 +40,32 @@ The run of 13.9 s was near the limit on connections. Our reading is that abandon
 
 **The others still notice:** a usual second's p99 is about 150 ms. While the heap grows, collections of 100 to 270 ms follow each other, and whoever allocates must help.
 Starting them earlier is the next thing to try. We rejected a cheaper key exchange under load, because anybody could then force the weaker one.
+
+## Turning handshakes away
+
+A client gives up a silent node after 3 s, and the SDK after 1.5, so a handshake that has waited longer is wasted, and a second silence failed `Connect`.
+Now one that gets no turn in a second is refused with TLS's `internal_error`, before any key is exchanged. The libraries take that for "try later", and return after growing random pauses.
+A plain close would do for the node, but a client could not tell it from a proxy without a server. A client of 0.3.0 fails at once on it, with an error that says to try again.
+
+These runs alternated on a quiet 32-core machine. 15,000 Go clients on twelve cores connected to one read node on four, on an idle chain.
+
+| | before | after |
+|---|---|---|
+| all are served after, s | 5.2 / 3.8 / 3.6 | 4.2 / 4.3 / 4.4 |
+| failed calls of `Connect` | 57 / 0 / 0 | 0 |
+| a connected till's slowest call, ms | 175 / 130 / 165 | **154 / 250 / 153** |
+| resident KB a till, just afterwards | 70 / 66 / 64 | **56 / 59 / 56** |
+| µs a second while it sells | 127 | **127** |
+| while it follows | 155 to 175 | **145 to 175** |
+
+So the storm no longer fails, and takes half a second longer than a lucky one did. The memory also owes to dropping the HTTP server's read buffer of 4 KB, which was not measured by itself. Tills that came slowly took 39 KB before that.
+The others wait as before. We suspect the collector, as above. Sliced nodes have the same listener, and were not measured.
+
+**The aim of 60 µs is missed, and polling stays.** A sale's status every 250 ms is what notices that both of a till's nodes have failed. A pulse from the node would save the read and the encoding,
+but a write alone took 13 µs in a profile, so five a second would still miss. We did not slow the noticing to save processor time. A sixth of a sale's cost is the watcher's sweep of all waits. A follower also has a second connection.
+
+**A flood of status questions** from 40 connections at each node, of which 26,000 a second were answered, raised the p99 of 5,000 payments a second from 127 and 126 ms to 137 twice, and got none refused. One validator, one read node and the load with the flood had a core each.
+When five nodes shared six cores, the p99 of 20,000 a second rose from 127 ms to between 199 and 356: each node reckons the floods' share from all the cores that it may use.
 
 ## One busy account
 
@@ -149,3 +177,7 @@ So the tills cost half a core and 430 MiB, and **added about 55 ms, against an a
 
 In all but the second, the validator also refused some sends as `overloaded`, so those waits are not all the storm's. After the second storm, the p99 with 17,000 tills was 193 ms.
 A storm is twice as slow here as on one machine. The hosts' tunnels use the same four cores, and the node got 2.3 of them, over half for handshakes. By multiplication, 25,000 would need 10 to 15 s.
+
+## What was open at commit 55fcbc4c
+
+400 read nodes follow that load. In 0.2.0 'paid' had a p99 of up to 469 ms, and 1.1 s when the proposer died. That has not been measured again.

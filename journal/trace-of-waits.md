@@ -1,5 +1,7 @@
 # The trace of waits
 
+> Area: testing. Where payments wait, from notes about sub-blocks and partial blocks alone.
+
 **Problem.** A p99 of 11 s on 60 hosts could not be explained afterwards. The only way to see where payments waited was a temporary patch, which logged one payment in 256 as text,
 from inside the pure packages, and took read node *i* to follow validator *i*.
 

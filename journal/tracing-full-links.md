@@ -1,5 +1,7 @@
 # Tracing the misses on full links
 
+> Area: speed. Why the simulator misses promises on full links, seed by seed.
+
 The loaded weathers still miss promises. Each seed here was replayed with `kestrel sim --verbose --weather W --first SEED`, some with added logging.
 Two causes were cured: [a successor that never caught up](bugs/a-stale-successor-floods-its-own-link.md), and [a source that stayed failed](bugs/a-late-source-stays-failed.md).
 
@@ -65,3 +67,9 @@ A node that has caught up once gives the receipt even while it is stale. `TestAR
 
 **Void captures were suspected of late verdicts.** A node answers `dropped` as soon as such a capture's last slot is final, as `TestAVoidCaptureIsDroppedWithItsLastSlot` shows.
 The load's wallets must ask for that verdict, and keep at most 128 questions open at a node. That may explain the late ones in an overload, but it has not been shown.
+
+## What was open at commit 55fcbc4c
+
+Links suddenly shrink below the load, or stay full. Some accepted payments are dropped, and verdicts are late. Most of a burst can be dropped. Between squeezed regions, one simulated seed of six had verdicts of 2 s. Below 1 Mbit/s, 0.1.0 did better. Shown by `TestKnownIssuePromisesOnFullLinksAndMachines`, `TestKnownIssueUplinksThatAllFillMakeVerdictsLate`.
+
+A full link recovers. A validator that had backed off refuses for some seconds more, while it catches up. Shown by `TestKnownIssuePromisesOnFullLinksAndMachines`.

@@ -1,5 +1,7 @@
 # Tracing the drops in an overload
 
+> Area: speed. Two causes of accepted payments that an overload dropped.
+
 At twice their capacity, [forty hosts](target-on-hosts.md) dropped about 2,000 accepted sends without a fault, and refused 214,344 as `cut_off`.
 
 ## Getting the drops
@@ -24,3 +26,11 @@ In the other three, two slow proposers in a row put the chain over two slots beh
 Real validators gave `cut_off` when a minority had slower processors. Nearly always the validator's own backlog was over 150 ms, and under a third of the lanes were full.
 The chain leaves such a minority behind on purpose. Its lanes close, and `cut_off` sends a wallet to one that has room.
 `overloaded` would satisfy the checker, but tells the wallet to wait, so the answer is unchanged.
+
+## What was open at commit 55fcbc4c
+
+An overload begins. The first refusals come after up to 500 ms. Shown by `TestKnownIssueTheFirstRefusalsOfAnOverloadWaitHalfASecond`.
+
+It lasts, and then ends. Forty hosts dropped one accepted send in 6,000. Two causes of such drops are cured, but that run has not been repeated, and a chain that falls over two seconds behind still drops payments. For up to 10 s the refused wallets' retries then keep the p99 of 'paid' near 400 ms, and at times at seconds. A gateway whose connection stays full lets purchases expire unsent: 94 of six million did. Shown by `hosts/twice-capacity.json`.
+
+A gateway floods a lane. The flood spills into other lanes for 3 s, or for good if the gateway ignores `chain_full`. Shown by `scripts/overload`.

@@ -1,5 +1,7 @@
 # Telling a wallet that 'paid' was taken back
 
+> Area: clients. A question about a payment carries a cursor, so a wallet hears of a revocation.
+
 `Track` yielded a provisional receipt, and then asked the node to answer once the purchase was locked. If the receipt was revoked, the
 node's wait went on until the purchase executed again. An independent review saw a till show 'paid' throughout, while a subscription
 on the same node had reported `revoked`. I weighed three options on paper.

@@ -1,5 +1,7 @@
 # Prune only what has two other copies
 
+> Area: state. Validators prune only what two other copies hold, and how they count those.
+
 ## The problem
 
 A validator pruned what one archive had read back, and without `archives` it pruned by age. One flipped bit in that archive's database [then cost final blocks](bugs/damaged-table-costs-the-only-archive-blocks.md).

@@ -1,5 +1,7 @@
 # Two parents, and a read node that knows its own slowness
 
+> Area: clients. A read node takes its stream from the first of two near parents, and tells its own slowness from theirs.
+
 **Problem.** On shared hosts, a read node that lost 54% of its time fell 10 s behind, and asked for an upstream 16 times. A parent that stalled delayed all below it, until a timer began a race.
 
 ## Why it blamed its upstreams

@@ -1,5 +1,7 @@
 # Typos in addresses
 
+> Area: clients. Where the commands print checksums, and when they ask before paying.
+
 **Problem.** `key show --json` printed an address in lower case, which has no checksum. With one digit changed, `pay` sent 250.00 to an account that nobody owns. A request's URI has its payee in lower case too.
 
 | option | why, or why not |

@@ -1,5 +1,7 @@
 # One experiment for each unproven mechanism
 
+> Area: consensus. One experiment for each mechanism of the transport that had none. Raw system calls, offload, TCP for near peers and read nodes' lower priority went.
+
 **The problem.** An independent review listed the mechanisms of the transport and the read nodes that had never been measured alone. Some had landed in a bundle with
 others, and some came from reasoning. Each got an experiment, and was deleted unless its gain was clearly beyond the noise and worth its lines. For processor time we asked for about 3%.
 

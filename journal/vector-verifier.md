@@ -1,5 +1,7 @@
 # Signatures and hashes in vectors
 
+> Area: speed. Signatures and hashes in AVX-512: a sixth of the cost, how that code is checked, and why forgeries stay cheap.
+
 ## The problem
 
 Signatures were 34 of a validator's 63 µs a payment in a profile of 248c536e. At 250,000 a second they alone would fill eight cores.

@@ -1,5 +1,7 @@
 # Version 4 of the protocol
 
+> Area: releases. The rules of the ledger that version 4 mends, and those that it leaves.
+
 Independent tests found these faults in the rules of version 3. Its blocks must keep verifying, so the cures are a new version. It adds no denial or kind of payment, and its one new reason cannot occur on a chain that has run version 3 for a minute.
 The options below were weighed by argument. In this table only the chosen ones were built, and none was timed.
 
@@ -69,3 +71,7 @@ No allowance at all would impose from the first day what the attack can do at it
 
 - **A rotation keeps what a thief has added before it.** [No rule can tell](bugs/key-outlives-the-key-that-added-it.md) that from an honest one.
 - **A passkey shows no amount.** WebAuthn signs only a challenge, so only a budget can bound a page that misuses it.
+
+## What was open at commit 55fcbc4c
+
+Added keys last for good, and holds for as long as they are renewed. So strangers can fill the free storage at almost no cost, after which other accounts need a reserve for their records. The operators can raise the limit, but only to 16 GiB. Shown by `TestKnownIssueAnAddedKeyLeavesRecordsForGood`.

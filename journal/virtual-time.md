@@ -1,5 +1,7 @@
 # Tests of whole nodes on a virtual clock
 
+> Area: testing. Whole nodes under `testing/synctest`, on a network in memory, and whether any test became weaker.
+
 **The problem.** The nodes take 300 ms of silence for a failure, so to a test on the real clock a busy machine is a real fault. [Earlier hunts](intermittent-tests.md)
 cured such tests one at a time, and left one uncured. The tests were also slow, because they mostly waited: the validator's took 97 s.
 

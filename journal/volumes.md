@@ -1,5 +1,7 @@
 # A few large files for history
 
+> Area: state. History moves out of Pebble into a few large files, so their number hardly grows.
+
 ## The problem
 
 At 25,000 payments a second Pebble gained 2.9 files a second, which is 250,000 a day in one folder. It lists and checks them all when it opens.

@@ -1,5 +1,7 @@
 # Not waiting for what is silent
 
+> Area: clients. Logs drop lines, dials overlap, and probes try the work that they stand for.
+
 Several faults had one shape: we had tested a neighbour that refuses, and not one that says nothing. Each was shown with real processes. None of the choices below was timed.
 
 **Logs.** With full log pipes, three validators in turn took over as proposer and froze as they logged that. `/livez` said 200.

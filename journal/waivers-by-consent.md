@@ -1,5 +1,7 @@
 # A waiver binds only the clients that name it
 
+> Area: consensus. A waiver binds only the clients that name it, and a lane refuses a change that would need one.
+
 ## The problem
 
 A waiver lets 21 of 40 validators hand the sealing over, in place of 27. Across it, 8 liars can seal two sides, as a staged test showed. The proof had the waiver in it, but every client was still told `sealed`.

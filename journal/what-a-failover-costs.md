@@ -1,5 +1,7 @@
 # What a failover costs
 
+> Area: speed. The time line of a frozen proposer. Most of the wait came after the election, from repairs and from shops that moved.
+
 **The problem.** On 40 hosts at 100,000 payments a second, the worst second's p99 was 472 ms when the proposer was killed, and 728 when it froze. The chain's silence was 320 ms both times.
 With 19 validators frozen it was 1,254, and the silence 393. So the time was lost after the election, and shorter timeouts would not have found it.
 

@@ -1,5 +1,7 @@
 # When a lane cuts a sub-block
 
+> Area: consensus. Lanes cut on the proposer's beat, not on a timer. Both were built.
+
 Small sub-blocks wait less, and large ones cost fewer messages and signatures. The first design was a 20 ms timer.
 But the proposer cuts on a known beat, and arriving early gains a payment nothing. So a lane can keep that beat too,
 ahead by its distance from the proposer and a margin. Commit 757c055 holds the losers, behind `KESTREL_TRIAL`.

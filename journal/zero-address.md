@@ -1,5 +1,7 @@
 # No money for the zero address
 
+> Area: clients. The door refuses a payment to the zero address, and the ledger voids it.
+
 **The problem.** An independent review paid the zero address. The payment was accepted, and the money was lost. That address is what a Go program has when it forgets
 to set the payee, and in receipts it also stands for the missing side of an issue or a redemption, so the explorer called such a payment a redemption.
 

@@ -20,6 +20,9 @@ const Subprotocol = "kestrel.compact.1"
 // chainSize is that of the chain's id, with which every payment begins.
 const chainSize = len(chain.Hash{})
 
+// usualPayment bounds the room that a connection keeps for its next send.
+const usualPayment = 1 << 10
+
 // A SendWriter writes one connection's sends.
 type SendWriter struct{ chain chain.Hash }
 
@@ -38,11 +41,18 @@ func (w *SendWriter) Append(b, payment []byte) []byte {
 type SendReader struct {
 	chain chain.Hash
 	next  uint64
+	// whole holds a payment whose chain was left out.
+	whole []byte
 }
 
 // Read passes each of a message's sends to handle, which may keep the payment. It stops early if handle returns false.
 // After an error or an early stop, the connection's later messages cannot be read.
 func (r *SendReader) Read(message []byte, handle func(number uint64, payment []byte) bool) error {
+	return r.Scan(message, func(number uint64, payment []byte) bool { return handle(number, slices.Clone(payment)) })
+}
+
+// Scan is Read for a handle that does not keep the payment.
+func (r *SendReader) Scan(message []byte, handle func(number uint64, payment []byte) bool) error {
 	d := chain.NewDecoder(message)
 	for d.More() {
 		head := d.Uvarint()
@@ -50,14 +60,15 @@ func (r *SendReader) Read(message []byte, handle func(number uint64, payment []b
 		if d.Failed() {
 			break
 		}
-		var omitted []byte
 		if head%2 == 1 {
-			omitted = r.chain[:]
+			if sent = append(append(r.whole[:0], r.chain[:]...), sent...); len(sent) <= usualPayment {
+				r.whole = sent
+			}
 		} else if len(sent) >= chainSize {
 			r.chain = chain.Hash(sent)
 		}
 		r.next++
-		if !handle(r.next-1, slices.Concat(omitted, sent)) {
+		if !handle(r.next-1, sent) {
 			return nil
 		}
 	}

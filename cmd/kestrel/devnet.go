@@ -181,7 +181,7 @@ func (c *devnetCommand) announce(network *devnet.Network, page string) error {
 		fmt.Printf("  %-9s %-3d %s\n", node.Role, node.Index, node.URL)
 	}
 	for _, node := range network.SlicedHosts {
-		fmt.Printf("  %-9s %-3d %s  for the home of %s\n", node.Role, node.Index, node.URL, network.Sliced[node.Index].Keeper)
+		fmt.Printf("  %-9s %-3d %s  for the home of %s\n", node.Role, node.Index, node.URL, network.Sliced[node.Index].Keepers[0])
 	}
 	if index != "" {
 		fmt.Printf("  %-13s %s  with the explorer\n", "index", index)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"encoding/json"
 	"net"
 	"time"
 
@@ -12,10 +13,11 @@ import (
 	"kestrel/internal/transport"
 )
 
-// emulationFlags are how a devnet puts its validators and read nodes on an emulated network.
+// emulationFlags are how a devnet puts its nodes on an emulated network.
 type emulationFlags struct {
 	Emulate        string        `placeholder:"FILE" and:"emulate" help:"Join a devnet's emulated network."`
 	EmulateAs      string        `placeholder:"NAME" and:"emulate" help:"This node's name there, such as v3 or r17."`
+	EmulateChild   string        `hidden:"" help:"For devnets: a sliced node's place on the emulated network, in JSON."`
 	MarkerLifetime time.Duration `hidden:"" help:"For tests: replaces the 15 minutes for which a marker lasts. All validators need the same."`
 	AnchorAnywhere bool          `hidden:"" help:"For devnets: lets the anchor share a file system with the data and the key."`
 	AnchorDelay    time.Duration `hidden:"" help:"For benchmarks: adds this to each sync of the anchor."`
@@ -32,6 +34,14 @@ func (f *emulationFlags) Apply(s *daemon.Settings, api net.Listener) (_ net.List
 	}
 	if s.AnchorAnywhere, s.AnchorDelay = f.AnchorAnywhere, f.AnchorDelay; f.HoldUnsynced {
 		disktest.HoldUnsynced()
+	}
+	if f.EmulateChild != "" {
+		var child netem.Child
+		if err := json.Unmarshal([]byte(f.EmulateChild), &child); err != nil {
+			return nil, err
+		}
+		s.Net, err = child.Net(transport.OS{})
+		return api, err
 	}
 	if s.MarkerLifetime = f.MarkerLifetime; f.Emulate == "" {
 		return api, nil

@@ -98,9 +98,11 @@ func (c *indexWebhooksCommand) Run(ctx context.Context, out io.Writer) error {
 }
 
 type indexVerifyCommand struct {
-	Database string `arg:"" help:"The index's SQLite file, or its postgres:// URL."`
-	Share    uint32 `help:"Which share of the accounts it holds, counted from 0."`
-	Of       uint32 `default:"1" help:"How many shares there are."`
+	Database string          `arg:"" help:"The index's SQLite file, or its postgres:// URL."`
+	Share    uint32          `help:"Which share of the accounts it holds, counted from 0."`
+	Of       uint32          `default:"1" help:"How many shares there are."`
+	Spread   []chain.Address `help:"The accounts that are spread over all shares."`
+	Home     chain.Address   `help:"The keeper of the home that it holds."`
 	cli.ClientFlags
 }
 
@@ -122,7 +124,7 @@ func (c *indexVerifyCommand) Run(ctx context.Context, out io.Writer) error {
 		return err
 	}
 	defer node.Close()
-	report, err := indexbench.Verify(ctx, db, node, api.Share{Index: c.Share, Of: c.Of})
+	report, err := indexbench.Verify(ctx, db, node, indexbench.Scope{Share: api.Share{Index: c.Share, Of: c.Of}, Spread: c.Spread, Home: c.Home})
 	if err != nil {
 		return err
 	}

@@ -24,7 +24,7 @@ type commands struct {
 
 func main() {
 	var all commands
-	all.Extend(new(emulationFlags), new(emulationFlags))
+	all.Extend(new(emulationFlags), new(emulationFlags), new(emulationFlags))
 	cli.Program{
 		Name:        "kestrel",
 		Description: "A payments chain: paid within 300 ms, final within a second. Start with 'kestrel devnet'.",

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"kestrel/chain"
 	"kestrel/internal/lab/devnet"
 	"kestrel/internal/node/daemon"
 	"kestrel/internal/node/sliced"
@@ -20,8 +21,8 @@ import (
 	"kestrel/internal/transport"
 )
 
-// crowdRetain is short, since a crowd's history is in memory. It outlasts the time that the load's shops get to subscribe.
-const crowdRetain = 40 * time.Second
+// crowdRetain is short, since a crowd's history is in memory. With less than a request's longest lifetime, a node would pass every till's wait to a parent.
+const crowdRetain = chain.MaxLifetime + 10*time.Second
 
 // slicedCrowdCommand runs many of a devnet's sliced nodes in one process. They share the genesis, and no work unless told to.
 type slicedCrowdCommand struct {
@@ -51,12 +52,17 @@ func (c *slicedCrowdCommand) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, node := range nodes {
 		group.Go(func() error {
-			listener, err := transport.OS{}.Listen(node.Listen)
+			listener, err := transport.OS{}.Listen(node.Listen())
 			if err != nil {
 				return err
 			}
 			settings := daemon.Settings{Genesis: g, Listener: listener, Retain: crowdRetain, Log: log.With("node", node.Name)}
-			return sliced.Run(ctx, sliced.Config{Settings: settings, Slices: slicing.NewSet(slicing.Home(node.Keeper)), Parents: node.Parents, Disk: new(store.Memory), Shared: shared})
+			if node.Emulation != nil {
+				if settings.Net, err = node.Emulation.Net(transport.OS{}); err != nil {
+					return err
+				}
+			}
+			return sliced.Run(ctx, sliced.Config{Settings: settings, Slices: slicing.NewSet(slicing.Home(node.Keepers[0])), Parents: node.Parents, Disk: new(store.Memory), Shared: shared})
 		})
 	}
 	return group.Wait()

@@ -135,33 +135,56 @@ func (g *groupsCommand) Run(ctx context.Context, out io.Writer) error {
 }
 
 type settlementCommand struct {
-	Month string `required:"" placeholder:"MONTH" help:"A month, such as 2027-01."`
-	TZ    string `name:"tz" default:"UTC" placeholder:"ZONE" help:"Its time zone, such as Europe/Berlin (default: ${default})."`
-	JSON  bool   `help:"Print JSON, with amounts in millionths."`
+	periodFlags
+	JSON bool `help:"Print JSON, with amounts in millionths."`
 	indexFlags
 	chainFlags
 	caFlags
 }
 
 func (*settlementCommand) Help() string {
-	return `It counts final payments, for the groups that the token is for. Fees are the parts of splits and captures that a group's members received. A group's NET amounts add up to the change in its members' balances. New money comes from its issuer.`
+	return `It counts final payments, for the groups that the token is for. Fees are the parts of splits and captures that a group's members received. A group's NET amounts add up to the change in its members' balances. New money comes from its issuer. A POSITION above zero is what the other banks owe.
+
+Give --month, or both --from and --to. Those may also be times, such as 2027-01-05T17:00:00+01:00.`
+}
+
+// span is period, but also takes times.
+func (s *settlementCommand) span() (period, error) {
+	days, times := s.periodFlags, [2]time.Time{}
+	for i, text := range []*string{&days.From, &days.To} {
+		if instant, err := time.Parse(time.RFC3339, *text); err == nil && s.Month == "" {
+			*text, times[i] = "", instant
+		}
+	}
+	p, err := days.period()
+	if p.start, p.end = cmp.Or(times[0], p.start), cmp.Or(times[1], p.end); err == nil && !p.end.IsZero() && p.end.Before(p.start) {
+		err = exitError{errors.New("--to lies before --from"), exitUsage}
+	}
+	return p, err
 }
 
 func (s *settlementCommand) Run(ctx context.Context, out io.Writer) error {
+	p, err := s.span()
+	switch {
+	case err != nil:
+		return err
+	case p.start.IsZero() || p.end.IsZero():
+		return exitError{errors.New("give --month, or both --from and --to"), exitUsage}
+	case time.Until(p.start) > time.Minute:
+		return exitError{errors.New("that period has not begun"), exitUsage}
+	}
 	index, err := s.openIndex(s.ChainID, &s.caFlags)
 	if err != nil {
 		return err
 	}
-	if month, err := time.Parse(monthLayout, s.Month); err == nil && time.Until(month) > 24*time.Hour {
-		return exitError{errors.New("--month: that month has not begun"), exitUsage}
-	}
-	report, err := whileBehind(ctx, booksPatience, func() (api.Settlement, error) { return index.Settlement(ctx, s.Month, s.TZ) })
+	report, err := whileBehind(ctx, booksPatience, func() (api.Settlement, error) { return index.SettlementBetween(ctx, p.start, p.end) })
 	if err != nil {
 		return explainIndex(err)
 	}
-	text := fmt.Sprintf("Settlement of %s (%s)\n", s.Month, s.TZ)
+	span := cmp.Or(s.Month, p.start.In(p.zone).Format(time.DateTime)+" up to "+p.end.In(p.zone).Format(time.DateTime))
+	text := fmt.Sprintf("Settlement of %s (%s)\n", span, s.TZ)
 	if !report.Complete {
-		text += "The month is not complete.\n"
+		text += "The " + map[bool]string{true: "period", false: "month"}[s.Month == ""] + " is not complete.\n"
 	}
 	if report.RefundsIncomplete {
 		text += refundsIncomplete
@@ -172,6 +195,7 @@ func (s *settlementCommand) Run(ctx context.Context, out io.Writer) error {
 func describeParties(parties []api.Party) (text string) {
 	fees, issues := [][]any{{"PARTY", "FEES", "REFUNDED", "EARNED"}}, [][]any{{"PARTY", "ISSUED", "REDEEMED", "NET"}}
 	flows := [][]any{{"PARTY", "WITH", "IN", "OUT", "NET"}}
+	positions := [][]any{{"PARTY", "POSITION"}}
 	row := func(plus, minus api.Total, names ...any) []any {
 		return append(names, formatSum(&plus.Amount.Int), formatSum(&minus.Amount.Int), formatSum(new(big.Int).Sub(&plus.Amount.Int, &minus.Amount.Int)))
 	}
@@ -183,11 +207,14 @@ func describeParties(parties []api.Party) (text string) {
 		if !isIssuer || p.Fees.Count+p.FeesRefunded.Count > 0 {
 			fees = append(fees, row(p.Fees, p.FeesRefunded, p.Name))
 		}
+		if len(p.Flows) > 0 || p.Position.Sign() != 0 {
+			positions = append(positions, []any{p.Name, formatSum(&p.Position.Int)})
+		}
 		for _, f := range p.Flows {
 			flows = append(flows, row(f.In, f.Out, p.Name, cmp.Or(strings.Join(f.With, ","), "(others)")))
 		}
 	}
-	for _, table := range [][][]any{fees, flows, issues} {
+	for _, table := range [][][]any{fees, flows, issues, positions} {
 		if len(table) > 1 {
 			text += "\n" + tabulate(table)
 		}

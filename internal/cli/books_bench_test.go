@@ -96,6 +96,8 @@ func BenchmarkBooks(b *testing.B) {
 	for _, trial := range [][2]string{
 		{"totals", "totals --group acme" + day},
 		{"settlement", "settlement --month 2020-01"},
+		{"settlement of a day", "settlement" + day},
+		{"settlement by the second", "settlement --from 2020-01-02T00:00:01Z --to 2020-01-02T23:44:59Z"},
 		{"quiet shop", "statement --format camt053" + day + benchAddress(5000).String()},
 		{"busiest shop", "statement --format camt053" + day + benchAddress(1).String()},
 		{"balances", "balance --group acme --at 2020-01-02"},

@@ -59,6 +59,8 @@ func TestAProcessorsMonthEnd(t *testing.T) {
 	s.expect("totals --group acme INDEX --month 2020-01", 0, `2020-01-31 +2 +10.00 +1 +2.00 +2.00 +8.00 +yes\n`)
 	s.expect("settlement INDEX --month 2020-01", 0, `acme +0.25 +0.00 +0.25\n.*acme +\(others\) +10.00 +2.00 +8.00\n`)
 	s.expect("settlement INDEX --month 2020-01 --tz Asia/Tokyo", 0, `acme +0.00 +0.00 +0.00\n\n[^\n]*As of`)
+	s.expect("settlement INDEX --from 2020-01-31 --to 2020-01-31", 0, `POSITION\nacme +8.00\n`)
+	s.expect("settlement INDEX --from 2020-01-31T20:59:59+01:00 --to 2020-01-31T20:01:00Z", 0, `19:59:59 up to [^\n]*20:01:00 \(UTC\)\n\n.*POSITION\nacme +8.00\n`)
 
 	own := " INDEX " + s.Address(1).String()
 	s.expect("statement --month 2020-01 --balances"+own, 0,
@@ -78,6 +80,7 @@ func TestAProcessorsMonthEnd(t *testing.T) {
 	for _, line := range []string{
 		"statement --group acme INDEX --out " + out, "statement INDEX", "totals --group acme" + own, "statement --month 2020-13" + own, "statement --balances --from-block 1" + own,
 		"totals --month 2020-01 --to today" + own, "balance --at 9000-01-01" + own, "balance --at today --prove" + own, "settlement INDEX --month January",
+		"settlement INDEX", "settlement INDEX --from today", "settlement INDEX --from today --to 2020-01-31T20:01:00Z", "settlement INDEX --from 9000-01-01 --to 9000-01-01",
 	} {
 		s.expect(line, exitUsage, `^$`)
 	}

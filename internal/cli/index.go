@@ -23,6 +23,7 @@ import (
 	"kestrel/internal/index/database"
 	"kestrel/internal/index/webhook"
 	"kestrel/internal/state/keyfile"
+	"kestrel/internal/state/slicing"
 	"kestrel/internal/textfile"
 	"kestrel/internal/version"
 	"kestrel/web"
@@ -36,10 +37,14 @@ type indexCommand struct {
 	// SkipPast makes a new index ready at once. It is off because the index then cannot answer for earlier payments.
 	// Set it if your accounts have none, or no node has kept them: journal/off-by-default.md.
 	SkipPast bool `help:"Start a new database at the present, and not at the genesis."`
-	// Accounts and Share make the database smaller and its writes fewer. They are off because the index then cannot answer for other accounts.
+	// Accounts, Share and Home make the database smaller and its writes fewer. They are off because the index then cannot answer for other accounts.
 	// Set one for a single firm's shops, or where one database cannot keep up: journal/index-exactly-once.md.
 	Accounts []chain.Address `xor:"scope" placeholder:"ADDRESS" help:"Hold only these accounts' payments (default: all)."`
 	Share    *share          `xor:"scope" placeholder:"I/N" help:"Hold only share I of N of all accounts, counted from 0."`
+	Home     *chain.Address  `xor:"scope" placeholder:"KEEPER" help:"Hold only the members of this keeper's home."`
+	// Spread evens out the shares. It is off because no one index can then answer for such an account.
+	// Name any account that most payments pay: journal/index-of-a-slice.md.
+	Spread []chain.Address `placeholder:"ADDRESS" help:"With --share: divide these accounts' payments among all shares, as for a fee account. Give every share the same list."`
 	// KeepMonths bounds the database. It is off because it deletes history that shops may have to keep.
 	// Set it once old statements are stored elsewhere: journal/index-intake.md.
 	KeepMonths uint16 `placeholder:"N" help:"Keep only the payments of this month and the N before it (default: all)."`
@@ -71,6 +76,12 @@ func (c *indexCommand) Run(ctx context.Context) error {
 	nodes := client.Config{URLs: slices.Concat(c.Node, c.Archive), ParentURLs: c.ParentNode, ChainID: c.ChainID, Waivers: c.Waivers}
 	if err := nodes.CheckURLs(); err != nil {
 		return wrongSettings(err)
+	}
+	scope := api.IndexScope{Accounts: c.Accounts, Share: (*api.Share)(c.Share), Spread: c.Spread}
+	if c.Home != nil {
+		if scope.Home = *c.Home; !slicing.Home(scope.Home).IsHome() {
+			return wrongSettings(errors.New("--home: no keeper has that address"))
+		}
 	}
 	nodeToken, err := c.token()
 	if err != nil {
@@ -118,7 +129,7 @@ func (c *indexCommand) Run(ctx context.Context) error {
 	err = index.Run(ctx, index.Config{
 		Nodes:    nodes,
 		Database: database.Config{Source: c.Database},
-		Scope:    api.IndexScope{Accounts: c.Accounts, Share: (*api.Share)(c.Share)}, SkipPast: c.SkipPast, KeepMonths: int(c.KeepMonths),
+		Scope:    scope, SkipPast: c.SkipPast, KeepMonths: int(c.KeepMonths),
 		ConflictFile: c.conflictFile(), Listener: secure(listener), Collectors: append(metrics, queue.Collector()), Token: token, Access: holders, Groups: groups, Logins: logins, Explorer: web.Explorer, Log: log,
 		Guard: guard, Backoff: c.WebhooksBackoff, KeepMessages: c.WebhooksKeep,
 	})

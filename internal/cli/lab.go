@@ -37,14 +37,15 @@ type ClientFlags struct{ clientFlags }
 // Connect returns a client of those nodes.
 func (f *ClientFlags) Connect(ctx context.Context) (*client.Client, error) { return f.connect(ctx) }
 
-// A NodePlugin is a struct of further flags for the commands validator and reader. So kestrel has the network's emulation, and kestreld does not link it.
+// A NodePlugin is a struct of further flags for the commands that run a node. So kestrel has the network's emulation, and kestreld does not link it.
 type NodePlugin interface {
 	// Apply may change the node's settings. It returns the listener to serve the API on, beneath TLS.
 	Apply(s *daemon.Settings, api net.Listener) (net.Listener, error)
 }
 
-// Extend gives a plugin to each of the two commands.
-func (c *OperatorCommands) Extend(validator, reader NodePlugin) {
+// Extend gives a plugin to each of those commands.
+func (c *OperatorCommands) Extend(validator, reader, sliced NodePlugin) {
 	c.Validator.Plugins = append(c.Validator.Plugins, validator)
 	c.Reader.Plugins = append(c.Reader.Plugins, reader)
+	c.Sliced.Plugins = append(c.Sliced.Plugins, sliced)
 }

@@ -146,8 +146,8 @@ func (p *payoutCommand) explainRefusal(err error, rows []table.Row) error {
 	advice := ""
 	switch {
 	case errors.Is(err, client.ErrPayoutChanged):
-		advice = " Put the paid rows back as they were, or give a new --id to a file of new payments only."
-	case errors.Is(err, client.ErrPayoutDate):
+		advice = " Put the paid rows back as they were, or give a new --id to a file of new payments only. If the file has not changed, name other nodes."
+	case errors.Is(err, client.ErrPayoutDate) && !p.DryRun:
 		advice = " Put the date into --id, and keep that id for every run of this payout."
 	case errors.Is(err, client.ErrPayoutClosed):
 		advice = " 'kestrel statement' lists what was paid. Give a new --id to a file of the rows that are still owed."
@@ -165,6 +165,8 @@ func writePayoutResults(path string, rows []table.Row, results []client.RowResul
 		}
 		if result.Reason != 0 {
 			reason = result.Reason.String()
+		} else if result.Unproven {
+			reason = "unproven"
 		}
 		records = append(records, []string{strconv.Itoa(row.Line), row.Address.String(), row.Amount.String(), table.Defuse(row.Reference), string(result.State), id, reason})
 	}
@@ -183,6 +185,10 @@ type payoutReport struct {
 	ByResult map[client.RowState]rowSum `json:"by_result"`
 	// Declines counts the declined rows by their reasons.
 	Declines map[chain.Reason]int `json:"declines,omitempty"`
+	// Unproven counts the rows of a dry run whose result is the nodes' word.
+	Unproven int `json:"unproven,omitzero"`
+	// UnprovenIDs counts the paid rows whose purchase's id is the nodes' word.
+	UnprovenIDs int `json:"unproven_ids,omitzero"`
 	// Repeats counts the rows that equal an earlier one.
 	Repeats int    `json:"repeats,omitzero"`
 	Results string `json:"results,omitempty"`
@@ -203,6 +209,10 @@ func newPayoutReport(p *payoutCommand, rows []table.Row, results []client.RowRes
 		distinct[row] = true
 		if state == client.RowDeclined {
 			r.Declines[results[i].Reason]++
+		} else if results[i].Unproven {
+			r.Unproven++
+		} else if results[i].IDUnproven {
+			r.UnprovenIDs++
 		}
 	}
 	r.Repeats = len(rows) - len(distinct)
@@ -213,7 +223,7 @@ func (r *payoutReport) describe(currency string) string {
 	text := fmt.Sprintf("Payout %q has %d rows, for a total of %v\n", r.ID, r.Rows, money(r.Total, currency))
 	for _, state := range []client.RowState{client.RowPaid, client.RowAlreadyPaid, client.RowDeclined, client.RowUndecided, client.RowUnpaid} {
 		if sum := r.ByResult[state]; sum.Rows > 0 {
-			text += fmt.Sprintf("  %-12s %7d rows %16v\n", strings.ReplaceAll(string(state), "_", " "), sum.Rows, sum.Total)
+			text += fmt.Sprintf("  %-12s %7d rows %16v\n", r.label(state), sum.Rows, sum.Total)
 		}
 	}
 	for _, reason := range slices.Sorted(maps.Keys(r.Declines)) {
@@ -223,12 +233,26 @@ func (r *payoutReport) describe(currency string) string {
 		text += fmt.Sprintf("Rows that repeat an earlier one, and count as separate payments: %d\n", r.Repeats)
 	}
 	if r.DryRun {
-		text += "This was a dry run: nothing was sent. The balance covers the unpaid rows.\n"
+		text += "This was a dry run: nothing was sent. By the nodes' word, the balance covers the rows to send.\n"
+	}
+	if r.Unproven > 0 {
+		text += fmt.Sprintf("Rows whose result has no proof, such as all that are to be sent: %d. Pay them only under this --id, which pays no row twice.\n", r.Unproven)
+	}
+	if r.UnprovenIDs > 0 {
+		text += fmt.Sprintf("Rows that are proven to be paid, but whose payment's id is the nodes' word: %d\n", r.UnprovenIDs)
 	}
 	if r.Results != "" {
 		text += "Each row's result is in " + r.Results + "\n"
 	}
 	return text
+}
+
+// label never has a dry run tell a person that a row is unpaid. It only knows that a real run would send it.
+func (r *payoutReport) label(state client.RowState) string {
+	if r.DryRun && state == client.RowUnpaid {
+		return "to send"
+	}
+	return strings.ReplaceAll(string(state), "_", " ")
 }
 
 func (r *payoutReport) conclude(err error) error {

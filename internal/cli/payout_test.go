@@ -39,7 +39,7 @@ func TestAPayoutFromASpreadsheet(t *testing.T) {
 		w.expect(payout, exitFailure, `^$`)
 		save("\ufeffWages;;\r\nReference;Amount;Address\r\n=1+1;1,5;ANN\r\n=1+1;1,5;ANN\r\n")
 		w.expectAdvice(strings.TrimSuffix(payout, month), "Put the date into --id")
-		w.expect(payout+" --dry-run", 0, `unpaid +2 rows +3.00.*separate payments: 1.*nothing was sent`)
+		w.expect(payout+" --dry-run", 0, `to send +2 rows +3.00.*separate payments: 1.*nothing was sent.*has no proof, such as all that are to be sent: 2`)
 		w.expect(payout+" --results "+file, exitUsage, `^$`)
 		w.expect(payout, 0, ` paid +2 rows +3.00`)
 		save("address,amount,reference\nANN,1.50,=1+1\nANN,97,bonus\nANN,1.50,=1+1\n")

@@ -28,6 +28,7 @@ type WalletCommands struct {
 	Request    requestCommand    `cmd:"" group:"Wallets and shops" help:"Make the payment request for an order."`
 	Tap        tapCommand        `cmd:"" group:"Wallets and shops" help:"Be a till, and take a simulated card."`
 	Paid       paidCommand       `cmd:"" group:"Wallets and shops" help:"Say whether a payment request is paid."`
+	Trace      traceCommand      `cmd:"" group:"Wallets and shops" help:"Show why a purchase was slow or refused, by what the nodes remember of it."`
 	Receipt    receiptCommand    `cmd:"" group:"Wallets and shops" help:"Wait for a purchase or a request to be paid, and get the proof."`
 	Balance    balanceCommand    `cmd:"" group:"Wallets and shops" help:"Show an account's balance."`
 	Payout     payoutCommand     `cmd:"" group:"Wallets and shops" help:"Pay each row of a CSV file, at most once."`
@@ -35,7 +36,7 @@ type WalletCommands struct {
 	History    historyCommand    `cmd:"" group:"Wallets and shops" help:"List an account's payments, by date or by reference."`
 	Totals     totalsCommand     `cmd:"" group:"Wallets and shops" help:"Add up an account's or a group's payments for each day."`
 	Groups     groupsCommand     `cmd:"" group:"Wallets and shops" help:"List an index's groups of accounts."`
-	Settlement settlementCommand `cmd:"" group:"Wallets and shops" help:"Report a month's fees, and its net flows between groups and issuers."`
+	Settlement settlementCommand `cmd:"" group:"Wallets and shops" help:"Close a day or a month: fees, net flows, and each issuer's position."`
 	Capture    captureCommand    `cmd:"" group:"Wallets and shops" help:"Take all or part of a hold."`
 	Cancel     cancelCommand     `cmd:"" group:"Wallets and shops" help:"Close a request that nobody has paid."`
 	Release    releaseCommand    `cmd:"" group:"Wallets and shops" help:"Give up a hold."`

@@ -100,7 +100,7 @@ func recallPurchase(ctx context.Context, index *client.Index, id chain.ID, level
 // showsAny reports whether an index shows its caller all accounts, or one of these.
 func showsAny(status *api.IndexStatus, accounts []chain.Address) bool {
 	listed, share := status.Scope.Accounts, status.Scope.Share
-	return !status.Limited && len(listed) == 0 && share == nil || slices.ContainsFunc(accounts, func(account chain.Address) bool {
-		return slices.Contains(listed, account) || share != nil && api.ShareOf(account, share.Of) == share.Index
+	return !status.Limited && status.Scope.IsAll() || slices.ContainsFunc(accounts, func(account chain.Address) bool {
+		return slices.Contains(listed, account) || share != nil && api.ShareOf(account, share.Of) == share.Index && !slices.Contains(status.Scope.Spread, account)
 	})
 }

@@ -37,8 +37,16 @@ func (s *subject) UnmarshalText(text []byte) error {
 		}
 		return err
 	}
-	err := s.id.UnmarshalText(text)
-	if err == nil && !s.id.WellFormed() {
+	return (*paymentID)(&s.id).UnmarshalText(text)
+}
+
+// A paymentID is one that a user has typed.
+type paymentID chain.ID
+
+func (p *paymentID) UnmarshalText(text []byte) error {
+	id := (*chain.ID)(p)
+	err := id.UnmarshalText(text)
+	if err == nil && !id.WellFormed() {
 		return errors.New("that is not a payment's id; for an Ethereum transaction's hash, use eth_getTransactionReceipt or the explorer")
 	}
 	return err

@@ -65,6 +65,9 @@ func (t *tapCommand) Run(ctx context.Context, out io.Writer) error {
 	}
 	events := make(chan client.TapEvent)
 	till, err := c.OpenTill(screenedStore{client.TapFolder(t.Taps), screen}, func(event client.TapEvent) {
+		if event.Resumed { // This run has shown no receipt of that tap.
+			return
+		}
 		select {
 		case events <- event:
 		case <-ctx.Done():

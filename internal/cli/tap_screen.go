@@ -35,10 +35,12 @@ type screenedStore struct {
 func (s screenedStore) Load() (map[chain.ID][]byte, error) {
 	taps, err := s.TapFolder.Load()
 	for id, text := range taps {
-		// Only its expiry can settle a denied tap, so a later run does that.
-		if tap := (client.CardTap{}); json.Unmarshal(text, &tap) != nil || !tap.Denied || time.Now().After(id.Expiry().Time()) {
+		var tap client.CardTap
+		switch err := json.Unmarshal(text, &tap); {
+		case err == nil && tap.Declined && tap.Purchase.ID() == id: // It has no more events.
+		case err != nil || !tap.Denied || time.Now().After(id.Expiry().Time()):
 			s.screen.begin(id, "Finishing a saved tap.")
-		} else {
+		default: // Only its expiry can settle a denied tap, so a later run does that.
 			delete(taps, id)
 		}
 	}

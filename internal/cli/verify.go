@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 
+	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/internal/node/backfill"
@@ -104,12 +105,17 @@ func (v *verifyCommand) replay(ctx context.Context, g *genesis.Genesis) (verify.
 	if served := c.Network().ID; served != g.Network.ID {
 		return verify.Summary{}, fmt.Errorf("the node serves chain %s, and the genesis is that of %s", served, g.Network.ID)
 	}
-	status, err := c.Status(ctx)
-	if err != nil {
-		return verify.Summary{}, err
-	}
-	if status.AsOf.Stale && !status.Ended {
+	status, err := whenCurrent(ctx, func() (api.Status, error) {
+		status, err := c.Status(ctx)
+		if err == nil && status.AsOf.Stale && !status.Ended {
+			err = client.ErrStale
+		}
+		return status, err
+	})
+	if errors.Is(err, client.ErrStale) {
 		return verify.Summary{}, fmt.Errorf("the node is not current: %s", status.Reason)
+	} else if err != nil {
+		return verify.Summary{}, err
 	}
 	if status.Ended {
 		_, err := c.Time(ctx)

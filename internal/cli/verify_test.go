@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"kestrel/chain"
 	"kestrel/internal/lab/chaintest"
@@ -197,4 +198,16 @@ func TestVerifyFailsAFolderThatIsShortOfItsSuccessorsBase(t *testing.T) {
 		succeed(t, errors.Join(node.Store.Close(), a.Save(a.genesis)))
 		a.expectExit(t, exit)
 	}
+}
+
+func TestVerifyOutlastsAShortHaltAndGivesUpInALongOne(t *testing.T) {
+	onVirtualClock(t, func(t *testing.T, w *wallet) {
+		node := w.Nodes[0]
+		node.Finalize()
+		succeed(t, w.Save(w.key+".genesis"))
+		node.SetHealth(true, true)
+		w.expect("verify --genesis KEY.genesis", exitFailure, "^$")
+		time.AfterFunc(10*time.Second, func() { node.SetHealth(true, false) })
+		w.expect("verify --genesis KEY.genesis --skip-bodies --skip-execution", 0, "1 block")
+	})
 }

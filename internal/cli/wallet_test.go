@@ -54,9 +54,12 @@ func walletOf(t *testing.T, cluster *rpctest.Cluster) *wallet {
 }
 
 func (w *wallet) args(line string) []string {
-	return strings.Fields(strings.NewReplacer("KEY", w.key, "SHOP", w.Address(1).String(), "ME", w.Address(0).String()).Replace(line) +
-		" --node " + w.Nodes[0].URL)
+	values := map[string]string{"KEY": w.key, "SHOP": w.Address(1).String(), "ME": w.Address(0).String()}
+	return strings.Fields(placeholder.ReplaceAllStringFunc(line, func(name string) string { return values[name] }) + " --node " + w.Nodes[0].URL)
 }
+
+// placeholder matches only whole words, since a request's random reference may hold the same letters.
+var placeholder = regexp.MustCompile(`\b(KEY|SHOP|ME)\b`)
 
 // expect runs a command line, and checks its exit code and its output against a pattern.
 func (w *wallet) expect(line string, code int, pattern string) {

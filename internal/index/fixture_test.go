@@ -166,6 +166,9 @@ func (f *fixture) payments() (all []api.IndexedPayment) {
 type service struct {
 	f   *fixture
 	url string
+	// http reaches it, through patience on the real clock.
+	http     *http.Client
+	patience patience
 	// stop ends it, and returns what index.Run did. ended is closed when that has returned.
 	stop  func() error
 	ended chan struct{}
@@ -188,7 +191,10 @@ func (f *fixture) start(changes ...func(*index.Config)) *service {
 		change(&config)
 	}
 	ctx, cancel := context.WithCancel(f.t.Context())
-	s := &service{f: f, url: "http://" + listener.Addr().String(), ended: make(chan struct{})}
+	s := &service{f: f, url: "http://" + listener.Addr().String(), http: f.http, ended: make(chan struct{})}
+	if s.patience.url = s.url; f.memory == nil {
+		s.http = &http.Client{Transport: &s.patience}
+	}
 	var err error
 	go func() {
 		defer close(s.ended)
@@ -209,7 +215,7 @@ func following(nodes ...*rpctest.Node) func(*index.Config) {
 }
 
 func (s *service) client(bearer string) *client.Index {
-	return &client.Index{URL: s.url, Token: bearer, HTTP: s.f.http}
+	return &client.Index{URL: s.url, Token: bearer, HTTP: s.http}
 }
 
 // call returns the answer, or the error that the index sent.
@@ -217,7 +223,7 @@ func call[T any](s *service, method, path, body, bearer string) (answer T, failu
 	request := must(http.NewRequest(method, s.url+path, strings.NewReader(body)))
 	request.Header.Set("Accept", "application/json")
 	request.Header.Set("Authorization", "Bearer "+bearer)
-	response := must(s.f.http.Do(request))
+	response := must(s.http.Do(request))
 	defer response.Body.Close()
 	text := must(io.ReadAll(response.Body))
 	var refusal api.IndexFailure
@@ -259,6 +265,8 @@ func (s *service) list(format string, args ...any) (all []api.IndexedPayment) {
 // awaitStatus waits until the index's status passes a test.
 func (s *service) awaitStatus(what string, passes func(api.IndexStatus) bool) (status api.IndexStatus) {
 	s.f.t.Helper()
+	s.mayBeStale()
+	defer func() { s.patience.wantsCurrent.Store(!status.AsOf.Stale) }()
 	eventually(s.f.t, what, func() bool {
 		var failure *api.IndexError
 		status, failure = try[api.IndexStatus](s, "/v1/status")

@@ -82,7 +82,7 @@ func TestAGroupWhoseFileWasMissingMissesNoPayment(t *testing.T) {
 		}
 		must(0, s.stop())
 
-		s = f.start(f.withAcme(1, 2))
+		s = f.start(f.withLongMembers(1, 2))
 		f.node.Finalize(f.Purchase(0, 1, 5))
 		s.expectPerMember(acme, "map[1:[received received received] 2:[sent]]")
 	})

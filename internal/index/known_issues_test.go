@@ -79,20 +79,6 @@ func TestKnownIssueARefundFromBeforeVersion5OfASkippedPaymentCountsAsAPayment(t 
 	})
 }
 
-func TestKnownIssueAnUndatedEditOfAGroupCountsFromWhereAStoppedIndexLeftOff(t *testing.T) {
-	memnet.Test(t, func(t *testing.T) {
-		f := newFixture(t, "sqlite", memnet.New())
-		withAcme, write := f.acmesFile(1)
-		s := f.start(withAcme).catchUp()
-		acme := s.addAcmesEndpoint(chain.Final)
-		must(0, s.stop())
-		f.node.Finalize(f.Purchase(0, 1, 1), f.Purchase(0, 2, 1))
-		write(f.Address(2))
-		heard := f.start(withAcme).heardInOrder(acme, 2)
-		knownissue.Expect(t, "it hears of the outsider's sale, and not of the member's", len(heard) == 1 && heard[0].Account == f.Address(2))
-	})
-}
-
 // restartWithAGap leaves an index one dead node, and one that has neither the history that it needs nor the hashes of its rows.
 func (f *fixture) restartWithAGap(s *service) *service {
 	must(0, s.stop())

@@ -139,7 +139,7 @@ func TestTheOpenAPIDocumentDescribesEveryRouteAndItsRealAnswers(t *testing.T) {
 
 		common := map[string]string{
 			"account": hold.Payer.String(), "chain_id": request.ChainID.String(), "direction": "in", "from": "2020-01-09", "to": "2020-01-11", "group": "staff",
-			"id": f.ID(sale).String(), "level": "final", "limit": "1", "month": "2020-01", "not_before": "1", "number": "2", "order": "asc", "outcome": "any",
+			"id": f.ID(sale).String(), "level": "final", "limit": "1", "part": "false", "month": "2020-01", "not_before": "1", "number": "2", "order": "asc", "outcome": "any",
 			"page": "200000", "payee": hold.Payee.String(), "q": f.ID(hold).String(), "reference": "open", "state": "failed", "tz": "Europe/Berlin", "uri": request.String(),
 		}
 		particular := map[string]map[string]string{

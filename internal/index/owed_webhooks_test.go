@@ -343,10 +343,10 @@ func TestANewcomerIsToldNothingEarlierBesideAMemberThatComesBack(t *testing.T) {
 		bill.Payee = f.Address(restaurant)
 		s.addEndpoint(f.newReceiver(), bill.Payee, chain.Final)
 		must(0, s.client(token).WatchRequest(t.Context(), bill))
+		write()
 		f.node.Finalize()
 		must(0, s.catchUp().stop())
 
-		write()
 		f.node.Finalize(f.Purchase(4, 3, 1), f.tab("lunch", 120), bill.Purchase(f.Address(guest)))
 		s = f.start(withAcme).catchUp()
 		f.Slot += 400
@@ -356,9 +356,8 @@ func TestANewcomerIsToldNothingEarlierBesideAMemberThatComesBack(t *testing.T) {
 		f.node.Finalize(f.Purchase(restaurant, 4, 1))
 		must(0, s.catchUp().stop())
 
-		write(bill.Payee, f.Address(3))
-		s = f.start(withAcme)
-		s.heardInOrder(acme, 3)
+		s = f.start(f.withLongMembers(restaurant, 3))
+		s.heardInOrder(acme, 2)
 		s.expectPerMember(acme, fmt.Sprintf("map[%d:[sent] 3:[received]]", restaurant))
 	})
 }

@@ -475,3 +475,35 @@ func TestAnIndexOnABranchThatWillBeRevokedDoesNotFailARefund(t *testing.T) {
 		c.expectSpent(5)
 	})
 }
+
+// The attempt builds on a refund that the index has shown, and that executes only after it, as after a revocation.
+func TestARefundThatIsReplayedAfterAnAttemptDoesNotFailIt(t *testing.T) {
+	atCounter(t, chain.LatestProtocol, func(c *counter) {
+		sale, replayed := c.sell(10), &withholder{Signer: c.AccountKeys[1]}
+		c.fails("withheld")(c.refund(replayed, sale, 4, "cake"))
+		var tallies chain.Tallies
+		tallies.Add(sale, 4, "cake")
+		asked := 0
+		c.index.HTTP = &http.Client{Transport: forger{c.http.Transport, func(path string, answer []byte) []byte {
+			if strings.HasSuffix(path, "/tally") && asked < 2 {
+				if asked++; asked == 2 {
+					c.Accept(&replayed.signed, func(api.Acceptance, *api.Error) {})
+					c.awaitIndexed(must(c.kestrel.Await(c.ctx, replayed.signed.ID, chain.Locked)).ID)
+				}
+				var tally api.TallyAnswer
+				must(0, json.Unmarshal(answer, &tally))
+				tally.Path, tally.AsOf.Locked = tallies.Path(sale), tally.AsOf.Seq
+				return must(json.Marshal(tally))
+			} else if strings.HasSuffix(path, "/refunds") && asked == 1 {
+				var page api.RefundPage
+				must(0, json.Unmarshal(answer, &page))
+				shown := chain.Receipt{ID: replayed.signed.ID, Purchase: replayed.signed.Purchase, Outcome: chain.Paid}
+				page.Payments = []api.IndexedPayment{{Receipt: api.Receipt{Receipt: shown}, Level: chain.Provisional, IsRefund: true}}
+				return must(json.Marshal(page))
+			}
+			return answer
+		}}}
+		c.gives(1)(c.refund(c.AccountKeys[1], sale, 1, "tea"))
+		c.expectSpent(5)
+	})
+}

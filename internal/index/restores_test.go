@@ -95,6 +95,7 @@ func TestRowsThatPgRestoreIsStillLoadingGiveNoAnswer(t *testing.T) {
 		f.Slot += 1000
 		f.node.Finalize()
 		s, db := f.start().catchUp(), f.sql()
+		s.mayBeStale()
 		expectNoAnswer := func() {
 			t.Helper()
 			for range 20 {

@@ -31,10 +31,8 @@ func (w sealWatch) pass(ctx context.Context, event api.Event, events chan<- api.
 	if event.Type == database.EventSealed {
 		return errors.New("a node has called a block sealed, without a proof")
 	}
-	select {
-	case events <- event:
-	case <-ctx.Done():
-		return ctx.Err()
+	if err := send(ctx, events, event); err != nil {
+		return err
 	}
 	if event.Type == api.EventFinal {
 		select {

@@ -41,7 +41,7 @@ func (s *service) raw(call, bearer string) (status int, text string) {
 	if bearer != "" {
 		request.Header.Set("Authorization", "Bearer "+bearer)
 	}
-	response := must(s.f.http.Do(request))
+	response := must(s.http.Do(request))
 	defer response.Body.Close()
 	return response.StatusCode, string(must(io.ReadAll(response.Body)))
 }
@@ -105,6 +105,7 @@ func TestEveryRouteWithAnotherShopsToken(t *testing.T) {
 			"GET /v1/groups":                       {{"GET /v1/groups", 401, 200, 200}},
 			"GET /v1/groups/{group}/totals":        {{"GET /v1/groups/shops/totals?from=2027-01-01&to=2027-01-02", 401, 403, 200}},
 			"GET /v1/groups/{group}/statements":    {{"GET /v1/groups/shops/statements", 401, 403, 200}},
+			"GET /v1/settlement/period":            {{"GET /v1/settlement/period?from=" + month + "-01&to=" + month + "-28", 401, 403, 200}},
 			"GET /v1/settlement":                   {{"GET /v1/settlement?month=" + month, 401, 403, 200}},
 			"GET /v1/payments":                     {{"GET /v1/payments", 401, 403, 403}},
 			"GET /v1/blocks":                       {{"GET /v1/blocks", 401, 403, 403}},
@@ -168,6 +169,7 @@ func TestEveryRouteWithAnotherShopsToken(t *testing.T) {
 			status, _ := s.raw("GET /v1/status", "shop")
 			return status == http.StatusUnauthorized
 		})
+		s.mayBeStale()
 		f.node.Stop()
 		eventually(t, "the operator is told which node is gone", func() bool {
 			_, text := s.raw("GET /readyz", token)
@@ -187,6 +189,7 @@ func TestABalanceComesFromACurrentNode(t *testing.T) {
 		if got := get[api.Balance](s, "/v1/accounts/%v/balance", f.Address(1)); got.Balance != want || got.Level != chain.Locked {
 			t.Errorf("got %+v, not %v", got, want)
 		}
+		s.mayBeStale()
 		f.node.SetHealth(true, true)
 		if got, failure := try[api.Balance](s, "/v1/accounts/"+f.Address(1).String()+"/balance"); failure == nil || failure.Reason != api.IndexBehind {
 			t.Errorf("with a stale node: %+v, %v", got, failure)

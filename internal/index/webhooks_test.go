@@ -426,6 +426,7 @@ func (s *service) tryToAdd(query string, account chain.Address) *api.IndexError 
 func TestAnEndpointCannotBeAddedWhileNoNodeSaysWhereTheChainIs(t *testing.T) {
 	onSQLite(t, func(t *testing.T, f *fixture) {
 		s := f.start().catchUp()
+		s.mayBeStale()
 		f.node.Stop()
 		if failure := s.tryToAdd("", f.Address(1)); failure == nil || failure.Reason != api.IndexBehind {
 			t.Errorf("got %v", failure)
@@ -436,6 +437,7 @@ func TestAnEndpointCannotBeAddedWhileNoNodeSaysWhereTheChainIs(t *testing.T) {
 func TestRequestsThatWaitToAddAnEndpointHoldUpNothingElse(t *testing.T) {
 	onSQLite(t, func(t *testing.T, f *fixture) {
 		s := f.start().catchUp()
+		s.mayBeStale()
 		f.node.Stop()
 		var tills sync.WaitGroup
 		var refused atomic.Bool

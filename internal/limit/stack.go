@@ -17,10 +17,8 @@ type Stack struct {
 // NewStack returns a Stack with so many permits.
 func NewStack(permits int) *Stack { return &Stack{free: permits} }
 
-const recheck = time.Second / 2
-
-// Acquire waits for a permit. It asks now and then whether that is still wanted, and if not may give up and report false.
-func (s *Stack) Acquire(wanted func() bool) bool {
+// Acquire waits at most so long for a permit, and reports whether it has one.
+func (s *Stack) Acquire(patience time.Duration) bool {
 	s.mu.Lock()
 	if s.free > 0 {
 		s.free--
@@ -30,12 +28,10 @@ func (s *Stack) Acquire(wanted func() bool) bool {
 	granted := make(chan struct{}, 1)
 	place := s.waiting.PushBack(granted)
 	s.mu.Unlock()
-	for waits := true; waits; waits = wanted() {
-		select {
-		case <-granted:
-			return true
-		case <-time.After(recheck):
-		}
+	select {
+	case <-granted:
+		return true
+	case <-time.After(patience):
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -13,13 +13,17 @@ func TestAStackServesTheLatestFirstAndForgetsThoseWhoHaveGone(t *testing.T) {
 		stack, served := NewStack(1), make(chan int, 5)
 		for comer := range cap(served) {
 			go func() {
-				if stack.Acquire(func() bool { return comer != leaver }) {
+				patience := time.Hour
+				if comer == leaver {
+					patience = time.Second
+				}
+				if stack.Acquire(patience) {
 					served <- comer
 				}
 			}()
 			synctest.Wait()
 		}
-		time.Sleep(recheck * 3 / 2)
+		time.Sleep(time.Minute)
 		var order []int
 		for synctest.Wait(); len(served) == 1; synctest.Wait() {
 			order = append(order, <-served)

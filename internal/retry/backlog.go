@@ -68,15 +68,18 @@ func (b *Backlog) Answered(number uint64, now time.Duration) {
 }
 
 // Room reports whether there is room for a send, beside so many others that are about to be made.
-func (b *Backlog) Room(coming int, now time.Duration) Room {
+//
+// A purchase that has failed before gets only half of a slow connection's room. The repeats of a
+// refused crowd would otherwise keep it full, and other purchases would expire without ever having been sent.
+func (b *Backlog) Room(coming int, repeat bool, now time.Duration) Room {
 	if len(b.sentAt)+coming < fewSends {
 		return Free
 	}
 	b.noteDelay(now)
-	switch carried := int(b.carriedLately(now)); {
-	case now < b.slowUntil && len(b.sentAt)+coming >= carried+fewSends:
+	switch queued, carried := len(b.sentAt)+coming, int(b.carriedLately(now)); {
+	case now < b.slowUntil && (queued >= carried+fewSends || repeat && queued >= carried/2+fewSends):
 		return BackedUp
-	case len(b.sentAt)+coming >= carried+burstSends:
+	case queued >= carried+burstSends:
 		return Busy
 	}
 	return Free

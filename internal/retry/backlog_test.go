@@ -13,6 +13,8 @@ type pipe struct {
 	Backlog
 	roundTrip, now, freeAt time.Duration
 	open                   []openSend
+	// repeats is how many repeated sends are offered before each first one.
+	repeats int
 }
 
 type openSend struct {
@@ -31,10 +33,14 @@ func (p *pipe) offer(rate, capacity int, duration time.Duration) (o offered) {
 		for ; len(p.open) > 0 && p.open[0].answerAt <= p.now; p.open = p.open[1:] {
 			p.Answered(p.open[0].number, p.open[0].answerAt)
 		}
-		switch p.Room(0, p.now) {
+		for range p.repeats {
+			if p.Room(0, true, p.now) == Free {
+				p.send(capacity)
+			}
+		}
+		switch p.Room(0, false, p.now) {
 		case Free:
-			p.freeAt = max(p.freeAt, p.now) + time.Second/time.Duration(capacity)
-			p.open = append(p.open, openSend{p.Sent(p.now), p.freeAt + p.roundTrip})
+			p.send(capacity)
 			o.sent, o.longestWait = o.sent+1, max(o.longestWait, p.freeAt+p.roundTrip-p.now)
 		case BackedUp:
 			o.backedUp++
@@ -42,6 +48,19 @@ func (p *pipe) offer(rate, capacity int, duration time.Duration) (o offered) {
 		}
 	}
 	return o
+}
+
+func (p *pipe) send(capacity int) {
+	p.freeAt = max(p.freeAt, p.now) + time.Second/time.Duration(capacity)
+	p.open = append(p.open, openSend{p.Sent(p.now), p.freeAt + p.roundTrip})
+}
+
+func TestARefusedCrowdsRepeatsLeaveRoomForFirstSends(t *testing.T) {
+	p := &pipe{roundTrip: ms, repeats: 4}
+	p.offer(30_000, 80_000, 2*time.Second)
+	if o := p.offer(30_000, 80_000, 10*time.Second); o.sent < 9*30_000 {
+		t.Errorf("of 300,000 first sends: %+v", o)
+	}
 }
 
 func TestAConnectionThatKeepsUpTakesEverythingNearOrFar(t *testing.T) {
@@ -76,7 +95,7 @@ func TestABurstWaitsForAnswersAndLeavesOnlyIfNoneCome(t *testing.T) {
 	for range burstSends - 1 {
 		b.Sent(0)
 	}
-	got := []Room{b.Room(0, 0), b.Room(1, 0), b.Room(0, time.Second)}
+	got := []Room{b.Room(0, false, 0), b.Room(1, false, 0), b.Room(0, false, time.Second)}
 	if want := []Room{Free, Busy, BackedUp}; !slices.Equal(got, want) {
 		t.Fatalf("got %v, want %v", got, want)
 	}
@@ -88,7 +107,7 @@ func TestSendsThatWaitForADistantLaneAreNoQueue(t *testing.T) {
 		b.Sent(0)
 	}
 	b.Answered(b.Sent(0), ms)
-	if room := b.Room(0, time.Second); room != Free {
+	if room := b.Room(0, false, time.Second); room != Free {
 		t.Fatalf("got %v", room)
 	}
 	b.Answered(7, time.Second)

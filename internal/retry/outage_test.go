@@ -30,3 +30,21 @@ func TestTheCrowdThatAHaltLeavesReturnsOverSeconds(t *testing.T) {
 		t.Errorf("%d of %d are back within half a second", soon, wallets)
 	}
 }
+
+func TestARoundThatEndsAtADeadNodeIsFollowedByAsLongAPause(t *testing.T) {
+	for _, refuses := range []bool{true, false} {
+		course, pause := NewAdvisor(2, 0).BeginPayment(0), time.Duration(0)
+		course.Expires = time.Minute
+		for now := time.Duration(0); now < 5*time.Second; now += pause {
+			var first *api.Error
+			if refuses {
+				first = api.Refusef(api.CodeBehind, "starting")
+			}
+			course.Recover(first, now, 0)
+			pause, _ = course.Recover(nil, now, 0)
+		}
+		if refuses != (pause > time.Second) {
+			t.Errorf("if the first node refuses: %v, the pause grows to %v", refuses, pause)
+		}
+	}
+}

@@ -17,11 +17,38 @@ type Pace struct {
 	// seq is that of the latest event.
 	seq     uint64
 	askedAt time.Duration
+	// The dates of the node's head, as last told, and of the latest partial block heard. They show a halt between the two, which seqs do not.
+	told, latest date
 }
 
-// Opened begins a visit to a node, which has just said how far it has got.
-func (p *Pace) Opened(asOf api.AsOf, now time.Duration) {
-	*p = Pace{head: asOf.Seq, headAt: now, askedAt: now}
+// A date is when a partial block was made, by the chain's time. That is zero if a node has not said.
+type date struct {
+	seq  uint64
+	made time.Duration
+}
+
+func dateOf(at chain.Position, slot chain.Slot) date {
+	if slot == 0 {
+		return date{}
+	}
+	return date{at.Seq, time.Duration(min(slot, 1<<33))*chain.SlotDuration + time.Duration(at.Part)*chain.PartialInterval}
+}
+
+// Opened begins a visit to a node, which has said how far it has got. The time is that of the question, since the answer may be late.
+func (p *Pace) Opened(asOf api.AsOf, slot chain.Slot, now time.Duration) {
+	*p = Pace{head: asOf.Seq, headAt: now, askedAt: now, told: dateOf(asOf.Position, slot)}
+}
+
+// Dated takes the slot of a partial block, before Heard.
+func (p *Pace) Dated(at chain.Position, slot chain.Slot) { p.latest = dateOf(at, slot) }
+
+// behindHead returns how long before the head a partial block was made.
+func (p *Pace) behindHead(seq uint64) time.Duration {
+	steady := timeToMake(seq, p.head) - timeToMake(p.head, seq)
+	if seq < p.head && p.latest.made != 0 && p.latest.seq == seq && p.told.seq == p.head {
+		return max(steady, p.told.made-p.latest.made)
+	}
+	return steady
 }
 
 // Heard takes the seq that the events have reached, or zero if the last does not tell.
@@ -32,7 +59,7 @@ func (p *Pace) Heard(seq uint64, stale bool, now time.Duration) (old, ask bool) 
 		p.headAt += timeToMake(seq, p.seq)
 	}
 	p.seq = seq
-	age := now - p.headAt + timeToMake(seq, p.head) - timeToMake(p.head, seq)
+	age := now - p.headAt + p.behindHead(seq)
 	if age < 0 {
 		p.head, p.headAt = seq, now
 	}
@@ -43,9 +70,9 @@ func (p *Pace) Heard(seq uint64, stale bool, now time.Duration) (old, ask bool) 
 }
 
 // Saw takes the node's answer, and when it was asked for: it may have queued behind the events.
-func (p *Pace) Saw(asOf api.AsOf, asked time.Duration) {
+func (p *Pace) Saw(asOf api.AsOf, slot chain.Slot, asked time.Duration) {
 	if !asOf.Stale {
-		p.head, p.headAt = asOf.Seq, asked
+		p.head, p.headAt, p.told = asOf.Seq, asked, dateOf(asOf.Position, slot)
 	}
 }
 

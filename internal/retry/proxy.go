@@ -20,6 +20,11 @@ func ProxyRefusal(status int, retryAfter time.Duration, message string) *api.Err
 	return api.Errorf(api.CodeOverloaded, "%s", message).After(retryAfter)
 }
 
+// CrowdedRefusal returns the refusal that stands for a TLS handshake which a node has turned away.
+func CrowdedRefusal() *api.Error {
+	return api.Errorf(api.CodeOverloaded, "the TLS handshake was refused with internal_error, as it is while a node is crowded").After(250 * time.Millisecond)
+}
+
 // ParseAfter returns the pause that a Retry-After header asks for, in seconds or by a date. It is zero for any other text.
 func ParseAfter(header string, now time.Time) time.Duration {
 	if date, err := time.Parse(time.RFC1123, header); err == nil {

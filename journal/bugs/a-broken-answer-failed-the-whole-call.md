@@ -1,5 +1,7 @@
 # A broken answer failed the whole call
 
+> Area: clients.
+
 **Found by** the test that alters every member of every answer.
 
 **How it showed.** A hold's record without a value ended a capture, although other nodes were well. In the SDK, governance without its versions gave a `TypeError`.

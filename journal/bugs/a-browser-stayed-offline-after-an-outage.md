@@ -1,5 +1,7 @@
 # A browser stayed offline after an outage
 
+> Area: clients.
+
 **Found by** an independent test of the SDK.
 
 **How it showed.** After 30 s without a network, taps in Chromium expired although all nodes were well.

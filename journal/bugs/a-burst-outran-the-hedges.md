@@ -1,5 +1,7 @@
 # A burst into a frozen node outran the hedges
 
+> Area: clients.
+
 **Found by** [tracing a failover](../what-a-failover-costs.md).
 
 **How it showed.** Of 500 purchases that went into a frozen node at once, a few were hedged. The rest waited 1.5 s.

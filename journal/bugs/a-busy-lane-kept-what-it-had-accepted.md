@@ -1,5 +1,7 @@
 # A busy lane kept accepted payments past their last slot
 
+> Area: load.
+
 **Found by** our runs on forty hosts, where an overload without a fault dropped about 2,000 accepted sends. The hosts' logs cannot prove that this was their cause.
 
 **How it showed.** [Simulated overloads of uneven hosts](../tracing-overload-drops.md) dropped a few sub-blocks of one lane at a time.

@@ -1,5 +1,7 @@
 # A changed payout proved every earlier row
 
+> Area: clients.
+
 **Found by** an independent test of the fixes to payouts.
 
 **How it showed.** At 60 ms from its nodes, a dry run of 20,000 paid rows, or a run with one more, took 85 s. Version 0.2.0 took 6.

@@ -1,5 +1,7 @@
 # A decline left an earlier attempt alive
 
+> Area: clients.
+
 **Found by** a review of the fix for [requests](an-attempt-was-taken-for-its-request.md).
 
 **How it showed.** A call was cut off as it sent a second attempt. The next call's decline was safe to pay afresh, while that attempt could still pay.

@@ -1,5 +1,7 @@
 # A held-up transfer could follow its refusal
 
+> Area: answers.
+
 **Found by** a review of the known issues.
 
 **How it showed.** A read node passed an Ethereum transfer on, and heard no answer. Over two minutes later it refused the same bytes, while the first copy could still reach a lane and execute.
@@ -12,3 +14,5 @@ Another node, or this one after a restart, knows nothing of the copy. So an app 
 **Cost.** Up to 4 MiB. Such a transfer gets its hash, and later `transaction dropped`, in place of a refusal. After a million lost answers, so does one other refused transfer in 1,600.
 
 **Test.** `TestAnUnansweredTransferIsNeverRefused` in `internal/node/transit`. `TestKnownIssueATransferThatOneNodeRefusesExecutesThroughAnother` is expected to fail.
+
+**What was open at commit 55fcbc4c.** An Ethereum app that signs a new transfer after an error can pay twice. Only the app can prevent that: repeat the same bytes. Shown by `TestKnownIssueATransferThatOneNodeRefusesExecutesThroughAnother`.

@@ -1,5 +1,7 @@
 # A lagging node denied a new key for good
 
+> Area: answers.
+
 **Found by** an independent test of the clients.
 
 **How it showed.** A key that had just been authorized got `key_unknown`.

@@ -1,5 +1,7 @@
 # An overloaded chain skipped a slot, and dropped all that was due in it
 
+> Area: load.
+
 **Found by** [simulated overloads of uneven hosts](../tracing-overload-drops.md).
 
 **How it showed.** In 3 seeds of 48, with no fault, 300 to 470 accepted payments were dropped at once.

@@ -1,5 +1,7 @@
 # A validator fetched nothing for three seconds after its link had recovered
 
+> Area: load.
+
 **Found by** the simulator, in seed 9 of the weather `thin`.
 
 **How it showed.** The lane answered `cut_off` for 3.8 s after the recovery. Catching up took only the last second of that.

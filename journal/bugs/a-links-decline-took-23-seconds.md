@@ -1,5 +1,7 @@
 # A link's decline takes 23 s, and its prompt had only 20
 
+> Area: clients.
+
 **Cured in version 5** by [fences](../fences.md), which replace the fix and the tests below.
 
 **Found by** a review of [the fix that caused it](a-decline-left-an-earlier-attempt-alive.md).

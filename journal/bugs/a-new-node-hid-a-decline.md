@@ -1,5 +1,7 @@
 # A node with a short history hid a decline
 
+> Area: answers.
+
 **Found by** an independent test of the fix for [requests](an-attempt-was-taken-for-its-request.md).
 
 **How it showed.** At a node that had just loaded a snapshot, a declined wallet waited until the request expired, and could not try again.

@@ -1,5 +1,7 @@
 # A node can hide a freeze beside a proven balance
 
+> Area: clients.
+
 **Found by** an independent test of the ledger.
 
 **How it showed.** A node left an account's standing out of its answer, and `kestrel balance --prove` called the rest proven.

@@ -1,5 +1,7 @@
 # A node's answer switched one of the SDK's checks off
 
+> Area: clients.
+
 **Found by** an independent test of the SDK.
 
 **How it showed.** One node without a key passed an unpaid link as paid, and a final payment as sealed.

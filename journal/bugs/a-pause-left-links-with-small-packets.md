@@ -1,5 +1,7 @@
 # A pause left a validator's links with small packets
 
+> Area: load.
+
 **Found by** our own review of [the cure for narrow paths](mtu-black-hole-for-both-drops-accepted.md), which had caused it.
 
 **How it showed.** After a validator had been paused for over 3 s, TCP links to it could have packets of 576 bytes for the rest of their lives.

@@ -1,5 +1,7 @@
 # A devnet could pick a port that browsers and Node refuse
 
+> Area: answers.
+
 **Found by** `TestStockClientsFromNpm`, which failed once with `bad port`.
 
 **How it showed.** A node listened on 10080, and viem could not call it.

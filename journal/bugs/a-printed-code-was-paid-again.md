@@ -1,5 +1,7 @@
 # The README's wallet paid a printed code twice
 
+> Area: clients.
+
 **Found by** an independent test of the clients.
 
 **How it showed.** The wallet in the SDK's README crashed after one scan, retried as that page said, and paid twice.

@@ -1,5 +1,7 @@
 # A proposer dropped a sub-block that all the others held
 
+> Area: load.
+
 **Found by** the simulator, in seed 52 of `overload-sites` and seed 82 of `overload-regions`.
 
 **How it showed.** With full links and no fault, a block closed on time without a sub-block that was due in it, and that the proposer had already asked two peers for.

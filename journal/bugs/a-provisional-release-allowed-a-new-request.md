@@ -1,5 +1,7 @@
 # A provisional release allowed a new request
 
+> Area: clients.
+
 **Found by** an independent test of the clients.
 
 **How it showed.** `kestrel paid --level provisional` exited with 4 for a hold whose release was then revoked.

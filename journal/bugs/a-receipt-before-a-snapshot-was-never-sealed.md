@@ -1,5 +1,7 @@
 # A receipt from before a snapshot was never sealed
 
+> Area: answers.
+
 **Found by** an independent test of seals.
 
 **How it showed.** A read node that had been down for 75 s proved an earlier payment final, and had later seals, but never proved it sealed.

@@ -1,5 +1,7 @@
 # A released gate refused a new phone
 
+> Area: clients.
+
 **Found by** an independent test of the fix for [saved purchases](an-old-program-paid-a-saved-split-again.md).
 
 **How it showed.** A gate of 0.2.0 refused a split that the new SDK had signed offline.

@@ -1,5 +1,7 @@
 # A request is paid twice across the switch to version 3
 
+> Area: ledger.
+
 **Found by** an independent test of upgrades.
 
 **How it showed.** One account paid a request just before the switch, and another just after it. Both were charged.

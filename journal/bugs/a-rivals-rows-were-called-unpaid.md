@@ -1,5 +1,7 @@
 # Rows that another run had paid were called unpaid
 
+> Area: clients.
+
 **Found by** an independent test of the clients.
 
 **How it showed.** Two runs of one payout overlapped, and the key's budget was just the total. All rows were paid, but one run ended as denied, and listed rows as `unpaid`.

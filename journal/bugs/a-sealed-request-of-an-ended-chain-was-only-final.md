@@ -1,5 +1,7 @@
 # A sealed request of an ended chain was only final
 
+> Area: answers.
+
 **Found by** an independent test of the SDK.
 
 **How it showed.** In a successor, `payRequest` at `sealed` returned a final receipt without a seal.

@@ -1,5 +1,7 @@
 # A second flag replaced the first
 
+> Area: answers.
+
 **Found by** a review of the commands.
 
 **How it showed.** `kestrel pay --to A --to B --amount 5` paid only B, and a second `--amount` or `--limit` replaced the first.

@@ -1,5 +1,7 @@
 # A slow stream was never marked stale
 
+> Area: answers.
+
 **Found by** an independent test of the clients.
 
 **How it showed.** Over a thin link, events kept coming and grew ever older, and the till seemed online.

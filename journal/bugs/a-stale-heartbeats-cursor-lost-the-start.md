@@ -1,5 +1,7 @@
 # A stale heartbeat's cursor lost the subscription's start
 
+> Area: answers.
+
 **Found by** an independent test of the SDK.
 
 **How it showed.** A shop followed from a seq, saved the cursor of a first stale heartbeat, restarted, and silently missed payments.

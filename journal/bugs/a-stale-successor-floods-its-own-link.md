@@ -1,5 +1,7 @@
 # A validator that fell behind as the successor never caught up
 
+> Area: load.
+
 **Found by** the simulator, in seed 42 of the weather `overload-sites`.
 
 **How it showed.** 16 s after an overload had ended, one validator still had the lock of 20 s before, and its lane refused everything.

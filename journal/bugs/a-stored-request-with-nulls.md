@@ -1,5 +1,7 @@
 # A request that was stored with nulls was called unpaid
 
+> Area: clients.
+
 **Found by** an independent test of the SDK.
 
 **How it showed.** `paysRequest` denied a payment that followed a decline, and `waitForRequest` never ended.

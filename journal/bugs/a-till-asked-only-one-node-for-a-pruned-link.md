@@ -1,5 +1,7 @@
 # A till asked only one node about a pruned link
 
+> Area: clients.
+
 **Found by** an independent test of the clients.
 
 **How it showed.** On a private network, a wait for a paid link failed as `pruned`, although the second node had its block.

@@ -1,5 +1,7 @@
 # The README's wallet kept a declined link
 
+> Area: clients.
+
 **Found by** an independent reading of the clients' fixes.
 
 **How it showed.** With one of its two nodes down, the wallet in the SDK's README was declined at a link. After a top-up, the customer scanned another request, and the wallet paid the link instead.

@@ -1,5 +1,7 @@
 # A wallet went by the protocol that one node named
 
+> Area: clients.
+
 **Found by** an independent test of the SDK.
 
 **How it showed.** The first node left `protocol` out of the genesis. A request that was paid at its second attempt was then called declined.

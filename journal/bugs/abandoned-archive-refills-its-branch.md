@@ -1,5 +1,7 @@
 # An abandoned archive took its branch back from its bucket
 
+> Area: finality.
+
 **Found by** an independent test of the operator's procedures.
 
 **How it showed.** An archive had followed the false side of a fork, and stopped `on an abandoned branch`. It was given an empty folder, as the manual says, refilled that from its bucket, and stopped again.

@@ -1,5 +1,7 @@
 # An abandoned node made a paid request "expired"
 
+> Area: clients.
+
 **Found by** an independent test of the clients: `clients/abandoned-node-makes-a-paid-request-expired`.
 
 **How it showed.** After a forced restart, a request was paid and final on the chosen chain. Both clients called it expired unpaid, because their first node was on the abandoned branch.

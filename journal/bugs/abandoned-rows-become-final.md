@@ -1,5 +1,7 @@
 # After a restart, subscribers and the index were told that undone payments were final
 
+> Area: finality.
+
 **Found by** independent tests of the index and the clients: `index/abandoned-rows-become-final`, `leads-clients/subscribers-get-final-for-undone-payments` and `clients/conflict-missed-at-a-node-from-a-snapshot`.
 
 **How it showed.** A subscriber had been told of locks that a restart undid. The restarted chain closed a block within that range, and the subscriber got `final` for it. At a node that began from a snapshot it got a mere gap.

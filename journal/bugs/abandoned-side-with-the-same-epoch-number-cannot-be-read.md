@@ -1,5 +1,7 @@
 # An abandoned node could not be read if the chosen side had an epoch with its number
 
+> Area: finality.
+
 **Found by** an independent test of the epochs: `epochs/abandoned-side-with-the-same-epoch-number-cannot-be-read`.
 
 **How it showed.** Each side of a fork had begun an epoch 1, and a forced restart chose one. The loser's folder, the only record of what was undone, could then be neither started nor verified.

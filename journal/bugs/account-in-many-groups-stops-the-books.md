@@ -1,5 +1,7 @@
 # One account in many groups stopped the books of all
 
+> Area: index.
+
 **Found by** an independent test of the index.
 
 **How it showed.** On PostgreSQL, with one account in 90 groups, every group's totals answered `behind` for good.

@@ -1,5 +1,7 @@
 # `kestrel_act` denied an executed issue if the address had its checksum
 
+> Area: answers.
+
 **Found by** an independent test of the ledger: `ledger/act-not-found-for-checksummed-issuer`.
 
 **How it showed.** With the issuer's address as Kestrel prints it, the answer was `not_found`, which after the deadline means that another act may be signed.

@@ -1,5 +1,7 @@
 # The output of `act sign` or `act combine` could overwrite a key
 
+> Area: storage.
+
 **Found by** a test that followed the leads in the core: `leads-core/act-out-overwrites-a-key`.
 
 **How it showed.** `act sign --key operator.key --out operator.key` succeeded, and the key was gone. The file of another issue could be replaced likewise.

@@ -1,5 +1,7 @@
 # An act could not be saved on a medium without hard links
 
+> Area: answers.
+
 **Found by** an independent test of the fixes to the act commands (`input/act-sign-fails-on-a-usb-stick`).
 
 **How it showed.** `act sign --out` failed on FAT, on which acts are usually carried. It also dropped the signatures of an existing copy, and hung on a pipe.

@@ -1,5 +1,7 @@
 # `act submit` exited with 1 after its act had taken effect
 
+> Area: answers.
+
 **Found by** an independent test of the commands.
 
 **How it showed.** With its output closed, `act submit` exited with 1, which its help does not list. A script that takes any failure for a no would issue the money again.

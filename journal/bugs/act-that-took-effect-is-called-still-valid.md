@@ -1,5 +1,7 @@
 # An act that took effect was called still valid
 
+> Area: answers.
+
 **Found by** an independent test of operators' procedures.
 
 **How it showed.** At a private node without a token, a repeated `act submit` exited with 3 for an issue that had been made.

@@ -1,5 +1,7 @@
 # An act was called too late, and then took effect
 
+> Area: answers.
+
 **Found by** an independent check of clients' records.
 
 **How it showed.** An issue was accepted just before its deadline. Its repeat through another lane got `act_too_late`, with retry `never`. It then took effect, and so did the new draft.

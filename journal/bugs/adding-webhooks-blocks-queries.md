@@ -1,5 +1,7 @@
 # During a halt, requests to add webhooks blocked all queries with the same token
 
+> Area: strangers.
+
 **Found by** an independent test of the index (`clients/adding-webhooks-blocks-queries`). It came with the index's [limits on callers](../../docs/index.md#limits).
 
 **How it showed.** While no node was current, 20 tills tried to add a webhook. Every query with their token then took 5 to 9 s, and not 3 ms.

@@ -1,5 +1,7 @@
 # Two alerts fired without cause
 
+> Area: answers.
+
 **Found by** following up a tester's leads. Neither has a script, since the rules run in Prometheus.
 
 **How it showed.** `KestrelValidatorLied` paged for ever after one incident, and so hid the next. `KestrelDiskSlow` said "over 50 ms" of a disk whose syncs all took 33 ms.

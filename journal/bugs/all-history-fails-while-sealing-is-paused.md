@@ -1,5 +1,7 @@
 # A sealed history failed while sealing was paused
 
+> Area: index.
+
 **Found by** an independent test of the SDK.
 
 **How it showed.** `allHistory` gave one page, and then `behind`.

@@ -1,5 +1,7 @@
 # `--allow-halt` also gave up the history
 
+> Area: storage.
+
 **Found by** a review of what the check on removals leaves out: `operator/allow-halt-removes-the-last-holder`.
 
 **How it showed.** The only validator that had block 1 was removed by an act that was drafted with `--allow-halt`.

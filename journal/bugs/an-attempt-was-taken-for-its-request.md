@@ -1,5 +1,7 @@
 # One attempt's fate was taken for its request's
 
+> Area: clients.
+
 **Found by** independent tests of the clients, the ledger and upgrades.
 
 **How it showed.** A wallet that repeated a paid request was told "expired", "declined" or "denied", or was given the id of an attempt that it never sent.

@@ -1,5 +1,7 @@
 # An expiry rested on one node's word
 
+> Area: clients.
+
 **Found by** a review of the known issues.
 
 **How it showed.** A node that called a paid purchase expired was believed if the others were out of reach, or if it was listed twice. About a request, it was believed at once.

@@ -1,5 +1,7 @@
 # An offline attempt expired with its link
 
+> Area: clients.
+
 **Found by** a review of the SDK.
 
 **How it showed.** Without an expiry, `purchaseOf` gave an attempt at a link that could execute only in the link's last minute, perhaps weeks after it was signed.

@@ -1,5 +1,7 @@
 # An old program paid a saved split again
 
+> Area: clients.
+
 **Found by** an independent test of upgrades.
 
 **How it showed.** 0.1.0 was given a split that a later build had saved and paid, and paid its payee a second time.

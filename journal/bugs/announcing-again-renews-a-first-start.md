@@ -1,5 +1,7 @@
 # Announcing a successor again renewed its first start
 
+> Area: finality.
+
 **Found by** an independent test of the fixes to sealing and recovery.
 
 **How it showed.** A successor had run, and its week had passed. Its act was submitted again. Rebuilt founders then took `--first`, and sealed the same money again.

@@ -1,5 +1,7 @@
 # After a cold start, a change that had taken effect was called refused
 
+> Area: answers.
+
 **Found by** an independent test of the operators' tools.
 
 **How it showed.** For 15 minutes, `act submit` exited with 3 and said that the act stayed valid.

@@ -1,5 +1,7 @@
 # An archive that had fetched nothing reported no missing blocks
 
+> Area: storage.
+
 **Found by** an independent test of the operator's tools: `operator/archive-complete-while-empty`.
 
 **How it showed.** An archive that no seed let in had no block, and `kestrel_missing_blocks 0`.

@@ -1,5 +1,7 @@
 # A node on another's folder lacked signed payments for good, and reported none missing
 
+> Area: storage.
+
 **Found by** independent tests of read nodes and of earlier leads: `readers/archive-copy-lacks-bodies` and `leads-core/validator-on-reader-folder`.
 
 **How it showed.** An archive on the copy of a validator with `retain-bodies`, or a validator on a read node's folder, showed `kestrel_missing_blocks 0` and never asked for the sub-blocks.

@@ -1,5 +1,7 @@
 # Archives in place of most disks resumed the chain past a read node
 
+> Area: finality.
+
 **Found by** an independent test of the epochs: `epochs/archive-copy-resumes-chain-past-a-read-node`.
 
 **How it showed.** Three disks of four were lost, and replaced with an archive. The chain went on at once, without a final payment that a read node held, and then halted on the fork. With empty disks nothing was lost.

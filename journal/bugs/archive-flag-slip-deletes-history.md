@@ -1,5 +1,7 @@
 # One start of an archive without its setting deleted the history
 
+> Area: storage.
+
 **Found by** independent tests of the operator's tools and of read nodes: `operator/archive-flag-slip-deletes-history` and `readers/archive-pruned-without-flag`.
 
 **How it showed.** An archive that was started once with the stock `reader.toml` pruned the only copy of the old blocks, without a word.

@@ -1,5 +1,7 @@
 # A restarted archive reported lost payments as missing for good
 
+> Area: storage.
+
 **Found by** an independent test of the operator's tools: `operator/archive-forgets-what-is-lost`.
 
 **How it showed.** Once the validators had pruned the time of an earlier loss, an archive that was restarted never again said that it lacked nothing.

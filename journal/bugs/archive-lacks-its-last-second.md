@@ -1,5 +1,7 @@
 # An archive always lacked its last second's signed payments
 
+> Area: storage.
+
 **Found by** independent tests of resuming from an archive: `operator/archive-lacks-its-last-second`.
 
 **How it showed.** After all validators' disks were lost and the chain had resumed from an archive's folder, nobody had the signed payments of its last blocks.

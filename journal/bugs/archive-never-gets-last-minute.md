@@ -1,5 +1,7 @@
 # During a halt an archive never got its last signed payments
 
+> Area: storage.
+
 **Found by** an independent test of earlier leads: `leads-core/archive-never-gets-last-minute`.
 
 **How it showed.** An archive caught up with a halted chain, fetched no sub-blocks, and reported none missing.

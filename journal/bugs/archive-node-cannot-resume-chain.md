@@ -1,5 +1,7 @@
 # The chain could not be resumed from an archive node's folder
 
+> Area: storage.
+
 **Found by** independent tests of the operator's tools, of disks and of epochs: `operator/archive-node-cannot-resume-chain`, `disks/archive-node-cannot-revive` and `epochs/archive-node-cannot-restart-chain`.
 
 **How it showed.** With all validators' disks lost, one was started on the archive's folder. The others never got its last partial blocks, and after `disk trust` all said `catching up` for ever.

@@ -1,5 +1,7 @@
 # A validator called an archive node's sound folder damaged
 
+> Area: storage.
+
 **Found by** an independent test of the operator's tools: `operator/archive-node-copy-called-damaged`.
 
 **How it showed.** If the archive had stopped while it showed a provisional partial block, a validator on its copy set everything aside.

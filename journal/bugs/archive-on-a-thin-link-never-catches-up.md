@@ -1,5 +1,7 @@
 # After a short absence, an archive on a modest link fell ever further behind
 
+> Area: storage.
+
 **Found by** an independent test of [another fix](archive-lacks-its-last-second.md), which caused it: `epochs/archive-on-a-thin-link-never-catches-up`.
 
 **How it showed.** With 30% of its link to spare, an archive that had stood still for 12 s lacked more and more signed payments.

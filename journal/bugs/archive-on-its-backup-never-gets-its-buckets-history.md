@@ -1,5 +1,7 @@
 # An archive on its backup never got back what its bucket held
 
+> Area: storage.
+
 **Found by** an independent test of storage.
 
 **How it showed.** The only archive was restored from a backup. Blocks that validators had pruned on its word since were on no node, and soon a refill lacked them too.

@@ -1,5 +1,7 @@
 # An archive followed the chain on without the signed payments
 
+> Area: storage.
+
 **Found by** independent tests of resuming from an archive: `operator/archive-outlives-its-seeds`. It had been left open as [part of another bug](archive-lacks-its-last-second.md).
 
 **How it showed.** The only seed with signed payments died a second before the other validators. The chain resumed from the archive's folder, and three blocks had lost theirs.

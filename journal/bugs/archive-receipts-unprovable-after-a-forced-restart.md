@@ -1,5 +1,7 @@
 # After a forced restart, an archive could not prove its earlier receipts
 
+> Area: clients.
+
 **Found by** an independent test of the clients: `clients/archive-receipts-unprovable-after-a-forced-restart`.
 
 **How it showed.** An archive had begun from a snapshot, and fetched the history before it. After a forced restart, a receipt from that history and a repeated refund stayed undecided.

@@ -1,5 +1,7 @@
 # An archive vouched for blocks that were only in its memory
 
+> Area: storage.
+
 **Found by** an independent test of the operator's tools: `operator/archive-vouches-for-unsynced-blocks`.
 
 **How it showed.** An archive's disk hung. It went on following, and told the validators that it held each new block, so they pruned. After a kill and a start on the same disk, about 60 final blocks were on no node.

@@ -1,5 +1,7 @@
 # An archive with a bad sector in its database let validators prune
 
+> Area: storage.
+
 **Found by** reading the code around [that known issue](known-bad-sector-in-a-table.md). It has not been shown on real processes.
 
 **How it showed.** In a test, an archive's scrub had to leave out rows. The archive still told validators what it held.

@@ -1,5 +1,7 @@
 # An archive that could not get the first blocks never made its tiles
 
+> Area: clients.
+
 **Found by** an independent test of the clients: `clients/archive-without-the-genesis-proves-nothing-after-a-forced-restart`.
 
 **How it showed.** An archive joined validators that had pruned their first blocks. After a forced restart, the payments that it had fetched were undecided.

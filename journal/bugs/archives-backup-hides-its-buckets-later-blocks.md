@@ -1,5 +1,7 @@
 # An export from an archive's backup left out what its bucket held
 
+> Area: finality.
+
 **Found by** an independent test of the operator's procedures.
 
 **How it showed.** All disks were lost, and the archive was started on a backup. It stayed at that backup's last block, although its bucket held later ones. `export --bucket --few-reports` passed, and the successor lacked a sealed payment.

@@ -1,5 +1,7 @@
 # The audit called a true refusal wrong
 
+> Area: tests.
+
 **Found by** repeating the audit's run C.
 
 **How it showed.** Two sends of an issue were refused as `unsettled`, and the checker reported a valid payment called invalid. The issuer's cap had been lowered one partial block earlier, which was not locked yet.

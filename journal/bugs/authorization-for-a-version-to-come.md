@@ -1,5 +1,7 @@
 # A revocation made an earlier authorization good
 
+> Area: ledger.
+
 **Found by** an independent test of the clients.
 
 **How it showed.** A key spent after its revocation was final. Its authorization had been signed earlier, for a version of the keyring that a partition then took back, or that a lying node had invented.

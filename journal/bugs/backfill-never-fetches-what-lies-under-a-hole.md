@@ -1,5 +1,7 @@
 # Sub-blocks just under a hole in the history were never fetched
 
+> Area: storage.
+
 **Found by** an independent test of the operator's tools: `operator/backfill-never-fetches-what-lies-under-a-hole`.
 
 **How it showed.** After a chain had resumed from an archive's folder, the other validators lacked two blocks' signed payments for good, and the one that held them could not be removed.

@@ -1,5 +1,7 @@
 # A stranger's backlogs starved a shop that resumed
 
+> Area: strangers.
+
 **Found by** an independent test of the API.
 
 **How it showed.** One address opened 200 subscriptions a second from seq 1. A shop that resumed from its cursor got only stale heartbeats for a minute.

@@ -1,5 +1,7 @@
 # A backup from a start that only waited passed for the disk
 
+> Area: finality.
+
 **Found by** an independent test of recovery (`epochs/backup-from-a-wait-passes-for-the-disk`). It came with [an earlier fix](upgrade-during-a-wait-calls-sound-disks-copies.md).
 
 **How it showed.** Three validators lost power just as the chain resumed, and were restored from such backups while the read node was down. They went on with no order, and the same money became final at two shops.

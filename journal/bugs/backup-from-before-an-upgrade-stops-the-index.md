@@ -1,5 +1,7 @@
 # A backup from before an upgrade stopped the index
 
+> Area: index.
+
 **Found by** an independent test of the fixes to the index (`clients/backup-from-before-an-upgrade-stops-the-index`).
 
 **How it showed.** After an older version's backup was restored, a running index stalled. After `pg_restore --clean` it never started again.

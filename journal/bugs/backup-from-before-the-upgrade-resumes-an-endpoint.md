@@ -1,5 +1,7 @@
 # A backup from before the upgrade resumed a withdrawn token's endpoint
 
+> Area: index.
+
 **Found by** an independent test of [an earlier fix](rebuilt-index-resumes-a-withdrawn-endpoint.md).
 
 **How it showed.** A shop's endpoint from 0.1.0 was paused with its token. When the database went back to before the upgrade, it was sent every payment since. A token that went before the upgrade paused nothing at all.

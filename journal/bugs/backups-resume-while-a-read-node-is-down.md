@@ -1,5 +1,7 @@
 # Backups resumed the chain without an order while a read node was down
 
+> Area: finality.
+
 **Found by** a review of the known issues, and shown by `epochs/backups-resume-while-a-read-node-is-down`.
 
 **How it showed.** All disks were replaced with backups. The chain resumed after 6 s, without a final payment that a stopped read node held, and halted on the fork when that returned. Nobody had accepted a loss.

@@ -1,5 +1,7 @@
 # Backups on rebuilt hosts carried on an old epoch
 
+> Area: finality.
+
 **Found by** a review of the epochs, and shown by an independent test of them: `epochs/backups-without-records-carry-on-old-epoch`.
 
 **How it showed.** Two hosts of seven were rebuilt from their keys and backups of epoch 0. With the third founder, which had been cut off since then, they resumed that epoch. The same money was final on both chains.

@@ -1,5 +1,7 @@
 # A source's batches of payments waited behind its batches of blocks
 
+> Area: strangers.
+
 **Found by** an independent test of the clients: `clients/block-batches-starve-payment-batches`.
 
 **How it showed.** One address read blocks in batches on 32 connections. Its batches of two payments took 2 s, and 12 of 40 were refused for a rate that it was nowhere near.

@@ -1,5 +1,7 @@
 # The clients returned an undone block as final
 
+> Area: clients.
+
 **Found by** an independent test of the clients: `clients/block-by-number-comes-from-the-abandoned-branch`.
 
 **How it showed.** A client that had verified a forced restart asked for a block by its number, and got that of its first node, which was abandoned.

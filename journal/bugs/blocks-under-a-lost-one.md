@@ -1,5 +1,7 @@
 # The blocks under one that nobody had could not be fetched
 
+> Area: storage.
+
 **Found by** following up [a neighbouring bug](older-gap-waits-for-a-newer.md): `operator/blocks-under-a-lost-one`, and with a longer hole `operator/blocks-far-under-a-lost-one`.
 
 **How it showed.** Every node had pruned a few blocks. A new archive never got the older ones, which its seed had.

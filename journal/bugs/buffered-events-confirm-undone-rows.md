@@ -1,5 +1,7 @@
 # Old events from a buffer confirmed rows that had been undone
 
+> Area: index.
+
 **Found by** an independent test of the index: `epochs/buffered-events-confirm-undone-rows`.
 
 **How it showed.** The index's database hung for about 30 s, and meanwhile the chain was resumed from backups. When the database returned, the index told a shop that an undone payment was final.

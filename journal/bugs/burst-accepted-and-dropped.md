@@ -1,5 +1,7 @@
 # A burst of payments was accepted, and then dropped
 
+> Area: load.
+
 **Found by** an independent check of clients' histories: `history/burst-accepted-and-dropped`.
 
 **How it showed.** With no fault, one client sent 3,000 payments at once to a validator on a link of 8 Mbit/s. It accepted nearly all, dropped 966, and gave 2,815 verdicts late. The other lanes refused their shoppers.

@@ -1,5 +1,7 @@
 # A busy proposer dropped sub-blocks that it already had
 
+> Area: load.
+
 **Found by** runs of `bench` at several times the capacity of the processors: `history/known-processor-overload`, which still shows [late verdicts and some drops](../../docs/known-issues.md#load).
 
 **How it showed.** With no fault, 12 validators on four cores dropped 13 to 255 accepted payments in about half of the runs.

@@ -1,5 +1,7 @@
 # A client waited at a node that limited it, beside an idle one
 
+> Area: clients.
+
 **Found by** an independent test of [an earlier fix](modest-rate-never-gets-a-verdict.md): `clients/busy-token-delays-the-move-to-an-idle-node`.
 
 **How it showed.** Another program used up the token's rate at the first of two nodes. 12 of 40 commands took 1 to 2 s. No answer was wrong.

@@ -1,5 +1,7 @@
 # A busy token held up final webhooks
 
+> Area: index.
+
 **Found by** an independent test of [an earlier fix](silent-nodes-outlast-the-webhooks-wait.md), which caused it: `clients/busy-token-holds-webhooks`.
 
 **How it showed.** The index shared a token of 20 calls a second with a job that used them all. It stored each payment at once, but webhooks came up to 11 s late.

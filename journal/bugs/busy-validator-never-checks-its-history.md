@@ -1,5 +1,7 @@
 # A validator that was never idle never read its history back
 
+> Area: storage.
+
 **Found by** an independent reading of the code. It has no script, since it takes a lasting overload.
 
 **How it showed.** In a test, a busy validator never found damage, and went on counting as a holder. After a start it would never have counted as one, and no alert said so.

@@ -1,5 +1,7 @@
 # An importer could not read camt.053 statements
 
+> Area: index.
+
 **Found by** an independent test of the connectors.
 
 **How it showed.** iso20022.js threw for every statement, and then read account numbers as floats.

@@ -1,5 +1,7 @@
 # A capture built on a step that was then revoked
 
+> Area: clients.
+
 **Found by** an independent test of the clients.
 
 **How it showed.** A capture of all took 60 of 100 and released the rest, after a provisional step of 40 was revoked. Its repeat exited with 3.

@@ -1,5 +1,7 @@
 # A capture with other parts passed for a repeat
 
+> Area: clients.
+
 **Found by** an independent test of the SDK.
 
 **How it showed.** A capture with a tip returned the receipt of an earlier one without it.

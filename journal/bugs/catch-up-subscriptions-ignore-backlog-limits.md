@@ -1,5 +1,7 @@
 # A few subscriptions made a node hold gigabytes
 
+> Area: strangers.
+
 **Found by** an independent test of hostile input: `input/catch-up-subscriptions-ignore-backlog-limits`.
 
 **How it showed.** Twelve connections that subscribed 240 times from an old partial block, and did not read, took a node from 50 MiB to 3,619 MiB.

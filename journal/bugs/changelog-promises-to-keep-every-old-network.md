@@ -1,5 +1,7 @@
 # The changelog promised that any network of 4e16650 could be kept
 
+> Area: answers.
+
 **Found by** an independent test of the operator's tools, by reading, and then repeated by hand with both builds.
 
 **How it showed.** After a change of validators on 4e16650, this build refused the folder. It called a signed act of that kind "malformed: it waives an unknown check".

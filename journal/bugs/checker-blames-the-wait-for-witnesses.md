@@ -1,5 +1,7 @@
 # The checker blamed the chain for a wait that keeps the first promise
 
+> Area: tests.
+
 **Found by** running `bench` with `scenarios/old-backups-rebooted.json` and `old-backups.json` again, after the checker had begun to hold the promised times.
 
 **How it showed.** Both failed with "a running majority stopped finalizing" for 10 s, and about 25,000 refusals "without a fault".

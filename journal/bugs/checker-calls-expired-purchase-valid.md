@@ -1,5 +1,7 @@
 # The checker took a stale node's refusal of an expired purchase for a violation
 
+> Area: tests.
+
 **Found by** a run of `bench` with 40 validators at many times their capacity. It has no script: any run whose generator lags by more than a purchase's life shows it.
 
 **How it showed.** Up to 12,434 times in a run, "a valid payment was turned away, without a fault". The purchases had expired before they were sent.

@@ -1,5 +1,7 @@
 # The checker passed waits in silence that the first promise does not allow for
 
+> Area: tests.
+
 **Found by** an independent review of changes to the checkers.
 
 **How it showed.** With 15 of 40 validators cut off, six reboots of a second halt the chain until the 15 return. So does one empty disk of four, with one validator cut off. `check` and `bench` said "0 violations", and nothing else.

@@ -1,5 +1,7 @@
 # The checkers accepted zeroed marks anywhere, and any `unsettled` for an act
 
+> Area: answers.
+
 **Found by** a review of the changes to the checkers. It has no script.
 
 **How it showed.** It did not show in a run. The lab's checker, the audit and `verify` would have passed a blank partial block without a halt, and the audit any act refused as `unsettled`.

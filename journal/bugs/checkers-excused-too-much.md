@@ -1,5 +1,7 @@
 # The checkers passed runs that had broken the promises of time
 
+> Area: tests.
+
 **Found by** a review of the checkers. A flood at 40 validators had dropped accepted payments and taken 21 s over a verdict, and `bench` reported "0 violations".
 
 **How it showed.** `bench` and `check` put no limit on a verdict, allowed a halt of 30 s, and let old state pass as current for 5 s. A fault on any validator excused drops everywhere for 30 s, and so did a stall that the chain had caused itself.

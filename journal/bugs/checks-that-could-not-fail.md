@@ -1,5 +1,7 @@
 # Several checks could not fail
 
+> Area: tests.
+
 **Found by** a model's reading of the tests.
 
 **How it showed.** One test swept thirteen loaded weathers, and passed however many seeds broke a promise. Three seeds that had been kept for faults of progress asserted only safety.

@@ -1,5 +1,7 @@
 # A proposer whose own link was full kept its turn, and dropped the other lanes' payments
 
+> Area: halts.
+
 **Found by** the simulator, in the weather `thin-busy`, while we measured [another cure](known-thin-links.md). It has no script.
 
 **How it showed.** One validator's link shrank just as it became the proposer. It proposed for two or three blocks in a row, and up to 1,700 payments that healthy lanes had accepted were dropped. That took about one run in 100.

@@ -1,5 +1,7 @@
 # One late pulse from a choked proposer slowed the next failovers
 
+> Area: halts.
+
 **Found by** an independent test of histories under faults: `history/choked-proposer-stalls-chain`.
 
 **How it showed.** A proposer's uplink shrank to 0.3 Mbit/s. In about a third of 18 such faults nothing was final for 1.2 to 1.5 s, and payments were refused.

@@ -1,5 +1,7 @@
 # Clients that had verified a restart went on following the side that it ended
 
+> Area: finality.
+
 **Found by** an independent test of the clients: `clients/clients-follow-the-side-they-know-is-undone`.
 
 **How it showed.** The removed validators woke unaware of a forced restart. The index cleared its conflict, followed them, and sent a final webhook for money that the real chain never had.

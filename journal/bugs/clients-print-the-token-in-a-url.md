@@ -1,5 +1,7 @@
 # The clients printed a token that was given in a URL
 
+> Area: strangers.
+
 **Found by** an independent test of the clients: `clients/clients-print-the-token-in-a-url`.
 
 **How it showed.** With `https://x:TOKEN@host`, both clients' errors and `OnFollow` showed the token.

@@ -1,5 +1,7 @@
 # Clients stayed on an undone side while it was shorter than the restart's base
 
+> Area: clients.
+
 **Found by** an independent test of the clients: `clients/clients-stay-on-a-shorter-undone-side`.
 
 **How it showed.** A second restart took back a mistaken one, whose validator ran on 40 s short of the new base. Clients that had verified the second went on calling its payments final.

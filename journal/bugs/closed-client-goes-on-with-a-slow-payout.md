@@ -1,5 +1,7 @@
 # A slow payout hung for minutes after a failure
 
+> Area: clients.
+
 **Found by** an independent test of the SDK.
 
 **How it showed.** At `rate: 2`, results came up to 256 s after `close()`.

@@ -1,5 +1,7 @@
 # A closed node told strangers its role and its head
 
+> Area: strangers.
+
 **Found by** an independent test of hostile input: `input/closed-node-tells-strangers-its-head`.
 
 **How it showed.** A GET without a token got an error with the true `as_of`.

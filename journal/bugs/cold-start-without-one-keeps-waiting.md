@@ -1,5 +1,7 @@
 # A cold start without one validator could keep beginning its wait again
 
+> Area: halts.
+
 **Found by** an independent test of [the fix that caused it](known-live-snapshots-resume-chain-past-a-read-node.md), as a lead. It has no script, because it shows clearly only on starved processors.
 
 **How it showed.** With 39 of 40 validators back after a reboot, on a starved machine, the chain resumed after 13 s to over 70 s. Before that fix it had taken 10 and 13 s.

@@ -1,5 +1,7 @@
 # `act combine` could not drop a wrong signature
 
+> Area: answers.
+
 **Found by** an independent test of the operators' commands (`operator/combine-cannot-drop-a-wrong-signature`).
 
 **How it showed.** One operator signed with a wrong key. Combining the copies again without that one, as the runbook says, brought the signature back, and the act was refused again.

@@ -1,5 +1,7 @@
 # `compare` took a skipped hash for a fork
 
+> Area: finality.
+
 **Found by** an independent test of the fixes to seals.
 
 **How it showed.** Most disks were lost, without a fork. A validator that had been down for two minutes was left, and a read node that had joined by snapshot meanwhile. `compare` said that the validator's side must be kept, and that export dropped 220 final blocks.

@@ -1,5 +1,7 @@
 # A conflict that was found while the database was down was never saved
 
+> Area: index.
+
 **Found by** a review of [an earlier fix](stop-forgets-a-new-conflict.md). It has no script.
 
 **How it showed.** A node of a fork's other side showed the index a conflict while the database refused writes, and then went away. The database came back.

@@ -1,5 +1,7 @@
 # A copy of a bucket refilled a folder from an earlier save
 
+> Area: storage.
+
 **Found by** an independent reading of the storage code.
 
 **How it showed.** In a test, the refilled folder did not know that its chain had ended.

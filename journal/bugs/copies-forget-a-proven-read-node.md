@@ -1,5 +1,7 @@
 # A read node crashed during its hand-back, and backups resumed the chain without the rest
 
+> Area: finality.
+
 **Found by** an independent test of the fixes to hand-backs: `epochs/copies-forget-a-proven-read-node`.
 
 **How it showed.** Most disks were replaced with a backup. A read node proved a later lock, crashed while it handed the blocks back, and returned after 4 s. By then the chain had resumed, with no order from anybody. About 20,000 final payments were undone, and it halted on the fork.

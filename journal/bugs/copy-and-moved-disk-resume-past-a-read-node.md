@@ -1,5 +1,7 @@
 # A known copy and a moved disk resumed the chain past a read node
 
+> Area: finality.
+
 **Found by** an independent test of [a cure for a wait](known-one-down-and-one-empty-of-six.md): `epochs/copy-and-moved-disk-resume-past-a-read-node`. No release had it.
 
 **How it showed.** Of four validators one was behind, one was down, one had moved and come back, and one was on a backup that it knew to be a copy.

@@ -1,5 +1,7 @@
 # A backup that was restored to another path kept the permission for a first start
 
+> Area: finality.
+
 **Found by** an independent test of the operator's tools: `epochs/copy-in-another-folder-keeps-the-permission`.
 
 **How it showed.** The founders' folders were backed up after `disk init`. Data and records were lost on the same day, and the backups were unpacked in new folders. A second chain began.

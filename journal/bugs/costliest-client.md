@@ -1,5 +1,7 @@
 # One client with thousands of connections stopped all payments through a node
 
+> Area: strangers.
+
 **Found by** a test in which one client floods each method and port while another pays: `input/costliest-client`. `TARGET=10` aims it at a read node.
 
 **How it showed.** At a validator on three cores, with the default limits, purchases went unpaid in 11 of the first 19 attacks, mostly all of them. In six, SIGTERM had not stopped the node

@@ -1,5 +1,7 @@
 # At a modest rate a costly call was refused for ever
 
+> Area: answers.
+
 **Found by** an independent test of hostile input: `input/costly-calls-always-rate-limited`.
 
 **How it showed.** With a token's rate of 50, a till's payment executed and every question for its proof failed. With 2,000, no block with receipts was ever served.

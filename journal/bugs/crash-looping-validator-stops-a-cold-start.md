@@ -1,5 +1,7 @@
 # One validator that kept crashing stopped a cold start
 
+> Area: halts.
+
 **Found by** an independent test of [the fix that caused it](known-live-snapshots-resume-chain-past-a-read-node.md): `epochs/crash-looping-validator-stops-a-cold-start`.
 
 **How it showed.** All five hosts rebooted with sound disks. One validator died 5 s after each start, and the chain stood still for as long as it did so.

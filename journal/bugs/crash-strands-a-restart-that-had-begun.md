@@ -1,5 +1,7 @@
 # One crash stranded a restart that had begun with emptied disks
 
+> Area: halts.
+
 **Found by** the simulator, in seed 174 of `storm-restart-losses`.
 
 **How it showed.** Two of the three validators that a restart kept lost their disks after consenting. All three took the restart's order. One of the emptied crashed before the first block, and no order was taken again.

@@ -1,5 +1,7 @@
 # The chain needed an order if its processes crashed just as the members changed
 
+> Area: halts.
+
 **Found by** the simulator, and listed as a known issue of 0.2.0.
 
 **How it showed.** Five validators became four, and all processes were killed before they had synced the new epoch. All came back with sound disks, and waited for `resume`.

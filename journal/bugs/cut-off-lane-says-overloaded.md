@@ -1,5 +1,7 @@
 # A validator that was cut off answered `overloaded`
 
+> Area: load.
+
 **Found by** an independent check of clients' histories: `history/cut-off-lane-says-overloaded`.
 
 **How it showed.** With 1,000 payments a second in each lane, a validator that was cut off told its wallets for about a second to wait, where they should have signed for another lane.

@@ -1,5 +1,7 @@
 # An index whose nodes were all cut off announced undone payments
 
+> Area: index.
+
 **Found by** an independent test of [an earlier fix](silent-nodes-outlast-the-webhooks-wait.md): `clients/cut-off-reader-lets-undone-webhooks-out`.
 
 **How it showed.** The index's two read nodes lost their validators, and could not reach the restart that undid a payment. Some 20 s later the index announced that payment as final.

@@ -1,5 +1,7 @@
 # One damaged signed payment kept a laggard out, and so halted a majority
 
+> Area: storage.
+
 **Found by** an independent test of the mending of history: `operator/damaged-body-keeps-a-laggard-out`.
 
 **How it showed.** A laggard that the majority needed caught up as far as the damaged partial block, and stayed there.

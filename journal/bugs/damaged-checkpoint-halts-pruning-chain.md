@@ -1,5 +1,7 @@
 # A node served its damaged checkpoint again and again
 
+> Area: storage.
+
 **Found by** an independent test of earlier leads: `leads-core/damaged-checkpoint-halts-pruning-chain`.
 
 **How it showed.** A laggard that the majority needed rejected the same snapshot for ever. Restarting the sender set its whole folder aside.

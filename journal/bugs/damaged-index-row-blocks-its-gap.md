@@ -1,5 +1,7 @@
 # A damaged row of the index blocked a gap for good
 
+> Area: storage.
+
 **Found by** an independent reading of the code. It has no script, since the damage must hit one of a few small rows.
 
 **How it showed.** In a test, a node that had fetched part of a gap never got the rest.

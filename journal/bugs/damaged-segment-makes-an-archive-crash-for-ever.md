@@ -1,5 +1,7 @@
 # A damaged segment made an archive exit at every start
 
+> Area: storage.
+
 **Found by** an independent test of storage.
 
 **How it showed.** A bit flipped in a checkpoint's segment, and was saved. Each start set the folder aside, downloaded the same bit, and exited.

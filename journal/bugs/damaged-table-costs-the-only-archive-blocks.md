@@ -1,5 +1,7 @@
 # One damaged table cost the only archive final blocks
 
+> Area: storage.
+
 **Found by** an independent test of the storage.
 
 **How it showed.** An archive without a bucket had vouched for its history, and the validators had pruned it. One bit then flipped in a table of its database. The archive set its folder aside, and never got all its blocks back from there.

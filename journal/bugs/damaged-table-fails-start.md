@@ -1,5 +1,7 @@
 # A node exited after it had set a damaged table aside
 
+> Area: storage.
+
 **Found by** an independent test of disks: `disks/damaged-table-fails-start`.
 
 **How it showed.** It moved the data, and then called the new empty folder damaged: `lock held by current process`.

@@ -1,5 +1,7 @@
 # An index answered while `pg_restore --data-only` was loading its rows
 
+> Area: index.
+
 **Found by** the author of [the fix for other restores](half-restored-database-calls-a-paid-request-expired.md).
 
 **How it showed.** With `progress` loaded and `payments` still empty, the index followed the chain again, and called a paid request expired.

@@ -1,5 +1,7 @@
 # A date without hyphens selected every payment, or none
 
+> Area: index.
+
 **Found by** an independent test of the index, as a lead. It has no script.
 
 **How it showed.** `from=20270107` listed a payment of the day before, and `to=20270107` left it out. Both had the status 200.

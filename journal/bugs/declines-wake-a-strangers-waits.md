@@ -1,5 +1,7 @@
 # A stranger's waits and declines delayed other tills
 
+> Area: strangers.
+
 **Found by** an independent test of the clients.
 
 **How it showed.** One address opened 9,000 waits a second on its own link, and had that declined ten times a second. Another address's till heard of its sales over 3.5 s late, and the node took 1.9 GiB.

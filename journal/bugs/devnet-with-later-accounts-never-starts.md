@@ -1,5 +1,7 @@
 # A devnet with later accounts never started
 
+> Area: tests.
+
 **Found by** the project's own test `TestLaterAccountsOutlastRestartsAndLostDisks`. It has no script: only test networks were affected.
 
 **How it showed.** A devnet whose disks are given an invented past never started its chain.

@@ -1,5 +1,7 @@
 # The devnet's till went on showing "Paid" after a revocation
 
+> Area: clients.
+
 **Found by** an independent test of the clients, by reading.
 
 **How it showed.** If another wallet's provisional payment was revoked, "Paid" stayed lit until the request expired.

@@ -1,5 +1,7 @@
 # "Most disks are lost" gave up blocks that a read node held, and ended in a fork
 
+> Area: finality.
+
 **Found by** an independent test of the operators' tools: `operator/disk-trust-then-fork-halt`.
 
 **How it showed.** Every check of the runbook passed, and the chain resumed. A read node held later certificates, and within a second all validators had halted on a fork.

@@ -1,5 +1,7 @@
 # A disk that had been found old still counted as its own proven witness
 
+> Area: finality.
+
 **Found by** seed 10185 of the simulator's `storm-moves`. `epochs/distrusted-disk-is-its-own-witness` shows the false fence on real processes, by chance: in 2 of 6 runs with slow syncs. None of those lost a payment.
 
 **How it showed.** A validator moved to another host and back, and a peer told it that its disk was old. It found a fence all the same, with one witness too few, and then took part in a round in which the other host had spoken.

@@ -1,5 +1,7 @@
 # The documented restore often deadlocked with the running index
 
+> Area: index.
+
 **Found by** an independent test of the clients: `clients/documented-restore-deadlocks-with-the-index`.
 
 **How it showed.** Under ten queries a second, 3 of 10 runs of `pg_restore --clean --single-transaction` were rolled back.

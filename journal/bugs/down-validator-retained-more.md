@@ -1,5 +1,7 @@
 # A validator that was down could be removed although it alone kept the old blocks
 
+> Area: storage.
+
 **Found by** reading the check on removals: `operator/down-validator-retained-more` shows it.
 
 **How it showed.** Three validators kept 20 s of history, and the fourth kept all. While it was down, the act that removed it passed.

@@ -1,5 +1,7 @@
 # A restart was drafted without a slow node that held the last payments
 
+> Area: finality.
+
 **Found by** tracing a test of `internal/cli` that failed when its process was frozen. `epochs/draft-leaves-out-a-slow-node` shows it on real processes.
 
 **How it showed.** A read node held the latest lock, and was paused for 3.5 s. The draft of a forced restart noted that it had not answered, and went on from an earlier partial block.

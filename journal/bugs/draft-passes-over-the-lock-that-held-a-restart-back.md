@@ -1,5 +1,7 @@
 # After a restart was held back, the next draft passed over the lock that had held it back
 
+> Area: finality.
+
 **Found by** an independent test of the epochs: `epochs/draft-passes-over-the-lock-that-held-a-restart-back`.
 
 **How it showed.** A lost validator returned with later final payments, and held a forced restart back. The operators drafted another, and named that validator. The draft went back before its payments without a word, and could never be submitted.

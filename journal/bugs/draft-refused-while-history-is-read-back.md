@@ -1,5 +1,7 @@
 # A restart's draft was refused while the nodes were reading their history back
 
+> Area: answers.
+
 **Found by** `TestRunbook`, on a starved machine. An independent test of storage had seen the same for 0.4 s after a start. It has no script.
 
 **How it showed.** Some seconds after the nodes had been started again, the draft said that it could lose history, and offered `--give-up-history`. The nodes that stayed held every block.

@@ -1,5 +1,7 @@
 # A change of validators was drafted for an epoch that had ended
 
+> Area: answers.
+
 **Found by** a script for another bug, as a lead, and shown by `epochs/draft-takes-the-epoch-of-an-emptied-node`.
 
 **How it showed.** The only node that the draft asked had just been given an empty disk. The act was for epoch 1, which had begun long before, and gave the newcomer the wrong number.

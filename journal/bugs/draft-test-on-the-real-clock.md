@@ -1,5 +1,7 @@
 # A test of a draft's warning failed on a starved machine
 
+> Area: tests.
+
 **Found by** a run at idle priority, in which `TestADraftWarnsWhenNoMajorityIsReadyAndShowsAnOverride` failed once.
 
 **How it showed.** If the test's process is stopped for 3.2 s after every 30 ms, it fails in three runs of three: the draft sees none of the validators as ready. A hundredth of a core, evenly given, did not show it.

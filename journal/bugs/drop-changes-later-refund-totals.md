@@ -1,5 +1,7 @@
 # After a drop, sums of refunds were too low
 
+> Area: index.
+
 **Found by** an independent test that compared two indexes.
 
 **How it showed.** A payment that one index had dropped was refunded. That index's refunds and refunded fees for the present month lacked it.
@@ -19,3 +21,5 @@ A first fix only marked the sums `refunds_incomplete`. That mark stays for what 
 Schema 12 adds a small index, for which the migration reads all payments once. An index that lacks some past reads up to 10,000 claims for each sum.
 
 **Tests.** `TestADropChangesNoLaterRefund`, `TestSumsSaySoIfTheyMayLackTheRefundOfADroppedPayment` and `TestAStatementWarnsOfRefundsThatItsIndexCannotCheck`.
+
+**What was open at commit 55fcbc4c.** A refund from before version 5 of a payment that an index has skipped, or dropped under 0.2.0, counts there as a payment. Totals, settlements and statements say so. Shown by `TestKnownIssueARefundFromBeforeVersion5OfASkippedPaymentCountsAsAPayment`.

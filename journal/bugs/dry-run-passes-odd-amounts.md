@@ -1,5 +1,7 @@
 # A payout's dry run passed an odd amount
 
+> Area: clients.
+
 **Found by** an independent test of the clients.
 
 **How it showed.** With a row of 33.3333 EUR the dry run exited with 0, and the payout paid only the other rows.

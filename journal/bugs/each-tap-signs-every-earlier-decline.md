@@ -1,5 +1,7 @@
 # Each tap signed every earlier decline again
 
+> Area: clients.
+
 **Found by** an independent test of the fix for [undecided attempts](a-decline-left-an-earlier-attempt-alive.md).
 
 **How it showed.** A passkey was prompted once for every earlier decline of the request. After several, a funded tap ran out of time.

@@ -1,5 +1,7 @@
 # A WebSocket that opened before its token was listed stayed a stranger's
 
+> Area: answers.
+
 **Found by** a reading of the node's API.
 
 **How it showed.** A client connected to a private node with a new token, just before the node read its access file again. Its reads were `unauthorized` for as long as that connection lasted.

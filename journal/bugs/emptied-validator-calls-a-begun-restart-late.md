@@ -1,5 +1,7 @@
 # An emptied validator said that a restart had come too late, long after it had begun
 
+> Area: finality.
+
 **Found by** the project's own reviews, and shown by an independent test of the epochs: `epochs/emptied-validator-calls-a-begun-restart-late`.
 
 **How it showed.** The restarted chain ran. A validator got a new disk, and at first reached only abandoned nodes. It sent its operator to the steps that overrule a restart, which would have undone final payments.

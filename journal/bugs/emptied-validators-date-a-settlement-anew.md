@@ -1,5 +1,7 @@
 # A lost disk made an old settlement cover a new fork
 
+> Area: finality.
+
 **Found by** reading the code for settled forks, and shown by `epochs/emptied-validators-date-a-settlement-anew`.
 
 **How it showed.** Two of three validators got old disks below the settled seq, and a wrong `disk trust` forked the chain again. Only the third halted. The two ran on without a final payment, and reported nothing.

@@ -1,5 +1,7 @@
 # A backup without any block verified
 
+> Area: storage.
+
 **Found by** an independent test of the operator's tools.
 
 **How it showed.** The backup of a new disk passed with exit code 0, so a job could replace the good one with it.

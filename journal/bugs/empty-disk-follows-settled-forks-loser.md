@@ -1,5 +1,7 @@
 # After a fork was settled, an emptied validator followed the losing side for good
 
+> Area: finality.
+
 **Found by** reading the code, and shown by an independent test of the epochs: `epochs/empty-disk-follows-settled-forks-loser`.
 
 **How it showed.** A validator with the setting got a new disk while somebody ran the losing folder for four seconds. It took that side's epoch, and stayed there when it was started again.

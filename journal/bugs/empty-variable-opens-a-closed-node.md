@@ -1,5 +1,7 @@
 # An empty variable opened a closed node
 
+> Area: strangers.
+
 **Found by** an independent test of the operator's tools: `operator/empty-variable-opens-a-closed-node`.
 
 **How it showed.** The settings file named `access`, and the environment had `KESTREL_ACCESS=`, as a container's often does. The node served everyone, and did not say so.

@@ -1,5 +1,7 @@
 # An ended chain's archive said for ever that a block was missing
 
+> Area: storage.
+
 **Found by** an independent reading of the storage code.
 
 **How it showed.** `kestrel_missing_blocks` stayed at 1, so the steps for replacing its disk never ended.

@@ -1,5 +1,7 @@
 # An ended successor called its parent's payment expired
 
+> Area: answers.
+
 **Found by** an independent test of the operator's tools.
 
 **How it showed.** A successor was ended before it had run. Its node answered `expired`, with the scope `purchase`, about a payment that it had kept from its parent's last seconds.

@@ -1,5 +1,7 @@
 # An endpoint that named no token outlived its shop's token
 
+> Area: index.
+
 **Found by** a reading of [an earlier fix](readded-endpoint-still-leaks-after-withdrawal.md), which helped only a shop that added its endpoint again.
 
 **How it showed.** An endpoint from 0.1.0 went on getting a shop's payments after the token was withdrawn.

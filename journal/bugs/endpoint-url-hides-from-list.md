@@ -1,5 +1,7 @@
 # An endpoint's URL could put terminal commands before the operator
 
+> Area: strangers.
+
 **Found by** an independent test of the index (`index/endpoint-url-hides-from-list`).
 
 **How it showed.** Escapes after a `#` erased a thief's row from `kestrel webhook list`.

@@ -1,5 +1,7 @@
 # One shop's webhook server filled the index's memory
 
+> Area: strangers.
+
 **Found by** an independent test of the index's limits: `clients/endpoints-headers-fill-the-index`.
 
 **How it showed.** Eight endpoints answered with 9 MB of short headers that never ended. The index passed 2 GiB in 5 s.

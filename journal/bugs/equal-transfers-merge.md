@@ -1,5 +1,7 @@
 # Two equal Ethereum payments both succeeded, and one was made
 
+> Area: answers.
+
 This is [a known issue](../../docs/known-issues.md#clients).
 
 **Found by** an independent test of the clients, with ethers 5, viem and web3.js.
@@ -17,3 +19,5 @@ Giving each question its own nonce would leave a gap whenever a wallet asks and 
 **Cost.** None: the manual says to count the nonces.
 
 **Test.** `TestKnownIssueEqualPaymentsAtOnceAreOneTransfer`.
+
+**What was open at commit 55fcbc4c.** Unless the app counts its nonces, two equal Ethereum payments at once are the same bytes, in every library. They both succeed and are one transfer, since a node cannot tell the second from a retry. Shown by `TestKnownIssueEqualPaymentsAtOnceAreOneTransfer`.

@@ -1,5 +1,7 @@
 # An error repeated a PIN
 
+> Area: answers.
+
 **Found by** an independent reading of the code.
 
 **How it showed.** Given a `pkcs11:` URI where only a key's file will do, the error quoted it whole, with its `pin-value`.

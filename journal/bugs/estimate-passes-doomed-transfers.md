@@ -1,5 +1,7 @@
 # An estimate passed transfers that were sure to be declined
 
+> Area: answers.
+
 **Found by** an independent test of Ethereum's libraries.
 
 **How it showed.** Transfers of odd amounts, and from or to frozen accounts, passed `eth_estimateGas` and got status 0.

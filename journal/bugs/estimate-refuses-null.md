@@ -1,5 +1,7 @@
 # `eth_estimateGas` refused null fields
 
+> Area: answers.
+
 **Found by** an independent test of the ledger, as a lead.
 
 **How it showed.** A call with `"value": null` or `"data": null` was refused.

@@ -1,5 +1,7 @@
 # A transfer was called "already known", and forgotten seconds later
 
+> Area: answers.
+
 **Found by** an independent test of the ledger: `ledger/eth-already-known-then-forgotten`.
 
 **How it showed.** The chain halted for a minute, just after a read node had accepted a transfer. The wallet sent it again at 57 s, and was told `already known`, which stock clients take for success. The transfer never executed.

@@ -1,5 +1,7 @@
 # Calls for one Ethereum block took memory without bound
 
+> Area: strangers.
+
 **Found by** an independent test of the ledger: `ledger/eth-block-calls-exhaust-memory`.
 
 **How it showed.** 900 calls a second for one block of 2,500 transfers took a read node from 52 MB to over 3,000 MB.

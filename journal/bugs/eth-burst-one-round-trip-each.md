@@ -1,5 +1,7 @@
 # Transfers that were sent at once went one round trip at a time
 
+> Area: answers.
+
 **Found by** an independent test of the ledger: `ledger/eth-burst-one-round-trip-each`.
 
 **How it showed.** Of 500 transfers through a read node 80 ms from its validator, 12 a second were accepted, and after 30 s the rest failed with `outcome unknown`.

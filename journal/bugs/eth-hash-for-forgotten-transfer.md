@@ -1,5 +1,7 @@
 # A node returned the hash of a transfer, and then forgot the transfer
 
+> Area: answers.
+
 **Found by** an independent test that followed up leads in the core: `leads-core/eth-hash-for-forgotten-transfer`.
 
 **How it showed.** On the losing side of a split, `eth_sendRawTransaction` succeeded, and the transfer never executed.

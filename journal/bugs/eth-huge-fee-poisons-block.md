@@ -1,5 +1,7 @@
 # One transfer with a huge fee made its block unreadable to stock clients
 
+> Area: strangers.
+
 **Found by** an independent test of the ledger: `ledger/eth-huge-fee-poisons-block`.
 
 **How it showed.** After a free transfer that offered a fee of 2²⁵⁶, go-ethereum's client could never decode that block.

@@ -1,5 +1,7 @@
 # `newHeads` skipped blocks in silence
 
+> Area: answers.
+
 **Found by** independent tests of the ledger and of read nodes: `ledger/eth-newheads-silent-gap` and `readers/newheads-silent-gap`.
 
 **How it showed.** When a node caught up by a snapshot, its subscribers went from block 16 to block 401 without an error.

@@ -1,5 +1,7 @@
 # A node that had just caught up answered `null` for final transfers and blocks
 
+> Area: answers.
+
 **Found by** independent tests of the ledger and of read nodes: `ledger/eth-null-after-catching-up` and `readers/eth-null-after-catching-up`.
 
 **How it showed.** A call that reached a stale node shortly before it caught up got `null`, or `header not found`, for what had been final for seconds.

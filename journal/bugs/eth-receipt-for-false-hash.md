@@ -1,5 +1,7 @@
 # A hash with four bytes changed got a real transfer's receipt
 
+> Area: answers.
+
 **Found by** an independent test of the ledger: `ledger/eth-receipt-for-false-hash`.
 
 **How it showed.** `eth_getTransactionReceipt`, `eth_getTransactionByHash` and `kestrel_payment` answered for any hash that differed from a real one only in its first four bytes. A shop that credits each hash once could be shown one deposit as many.

@@ -1,5 +1,7 @@
 # A node sent again a transfer that it had refused
 
+> Area: answers.
+
 **Found by** an independent test of [an earlier fix](eth-repeat-that-hangs-up-loses-the-transfer.md), which caused it: `ledger/eth-refused-transfer-executes-after-a-top-up`. It was never released.
 
 **How it showed.** A wallet repeated a dropped transfer and heard `insufficient funds`. Its owner topped up and paid anew. The old transfer executed too.

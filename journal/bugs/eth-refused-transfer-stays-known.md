@@ -1,5 +1,7 @@
 # A transfer that no lane would take stayed "already known"
 
+> Area: answers.
+
 **Found by** an independent test of the ledger: `ledger/eth-refused-transfer-stays-known`.
 
 **How it showed.** A crash dropped a transfer, and its payer then lacked the money. A wallet that repeated it was told `already known` for ever, and the `pending` nonce counted it.

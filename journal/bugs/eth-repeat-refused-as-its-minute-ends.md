@@ -1,5 +1,7 @@
 # A repeat was refused while the node's last resend executed
 
+> Area: clients.
+
 **Found by** a review of [an earlier fix](eth-refused-transfer-executes-after-a-top-up.md). Only a test on the virtual clock has shown it: the money must arrive within one round trip of the minute's end. It has no script.
 
 **How it showed.** A lane refused a wallet's repeat for want of money. The money came, and the lane accepted the node's own last resend. The minute ended before the refusal was back, so the wallet heard `insufficient funds` about a transfer that executed.

@@ -1,5 +1,7 @@
 # A node refused a transfer that it had passed on itself
 
+> Area: answers.
+
 **Found by** a reading of what a refusal promises. `ledger/eth-repeat-refused-while-an-unanswered-send-executes` shows it.
 
 **How it showed.** A read node passed a transfer on, and then heard nothing from its validator. It said `outcome unknown`, and asked for the same transfer again.

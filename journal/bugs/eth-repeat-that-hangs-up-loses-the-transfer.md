@@ -1,5 +1,7 @@
 # A refused repeat made the node give up an accepted transfer
 
+> Area: answers.
+
 **Found by** an independent test of [an earlier fix](eth-refused-transfer-stays-known.md), which caused it: `ledger/eth-repeat-that-hangs-up-loses-the-transfer`. It was never released.
 
 **How it showed.** A crash dropped nonces 0 and 1, and 0 was sent again late. The wallet repeated 1 and hung up. Nonce 1 never executed, though the only answer that the wallet had was its hash.

@@ -1,5 +1,7 @@
 # The zero address had a balance at old blocks
 
+> Area: answers.
+
 **Found by** an independent test of the ledger: `ledger/eth-zero-address-balance`.
 
 **How it showed.** `eth_getBalance` gave it up to 2⁶⁴ millionths at blocks before an issue or a redemption.

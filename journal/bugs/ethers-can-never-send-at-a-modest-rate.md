@@ -1,5 +1,7 @@
 # At a rate of 500 or less, ethers could never send
 
+> Area: answers.
+
 **Found by** an independent test of the node's limits: `input/ethers-can-never-send-at-a-modest-rate`.
 
 **How it showed.** The batch in which ethers asks for the fees was always refused in part, even at an idle node.

@@ -1,5 +1,7 @@
 # ethers failed a transfer that executed, and waited on for one that was dropped
 
+> Area: answers.
+
 **Found by** the author of [the fix that caused the first](watcher-without-credentials-misses-deposits.md).
 
 **How it showed.** A wallet without credentials asked another private node about a transfer that took over five seconds, and `wait()` failed with `forbidden`. With credentials, or at an open node, `wait()` did not end if the node gave the transfer up after the first poll.
@@ -20,3 +22,5 @@
 **Cost.** A first question about a stuck transfer can last a minute. A watcher without credentials gets `null` in place of `forbidden` while a wallet at its address waits.
 
 **Test.** `TestAWalletWithoutCredentialsCanWaitAtANodeThatLacksItsTransfer` and `TestTheFirstQuestionAboutATransferLastsUntilThatIsDropped`.
+
+**What was open at commit 55fcbc4c.** If a balancer spreads one ethers wallet's calls over several nodes, a dropped transfer may not end its `wait()`. Without credentials at private nodes, one that takes over five seconds can fail it with `forbidden`. Shown by `TestKnownIssueAWalletWhoseCallsAreSpreadOverNodesIsRefusedABlock`.

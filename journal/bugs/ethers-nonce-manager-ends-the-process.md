@@ -1,5 +1,7 @@
 # The manual's advice for ethers 6 could end the app's process
 
+> Area: clients.
+
 **Found by** an independent test of the clients.
 
 **How it showed.** With its node cut off for over 20 s, an app got unhandled rejections, although it caught every send's error.

@@ -1,5 +1,7 @@
 # Half of the validators cannot take back one with an empty disk
 
+> Area: halts.
+
 **Still open.** A cure was tried, and taken out again, because it made two chains.
 
 **Found by** an independent test of the epochs: `epochs/even-committee-waits-for-empty-disk`.

@@ -1,5 +1,7 @@
 # `evidence collect` convicted nobody if the sides had not met
 
+> Area: finality.
+
 **Found by** an independent test of seals.
 
 **How it showed.** Two keys of seven pledged on both sides of a partition, and no node offered proof of it.

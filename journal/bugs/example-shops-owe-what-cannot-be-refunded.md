@@ -1,5 +1,7 @@
 # The example shops owed refunds that could not be made
 
+> Area: clients.
+
 **Found by** an independent test of the operator's tools, by reading. The test below shows it on real processes.
 
 **How it showed.** A shop that was issued new money noted that it owed a refund to the zero address. One that got a refund from its supplier noted that it owed it back. `Refund` refuses both.

@@ -1,5 +1,7 @@
 # The example shops and the tutorial overlooked a part of a split
 
+> Area: clients.
+
 **Found by** independent tests of the clients and of the SDK.
 
 **How it showed.** The shops noted nothing for their part. The tutorial's printed another payee's amount, and no longer reconciled.

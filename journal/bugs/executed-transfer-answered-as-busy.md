@@ -1,5 +1,7 @@
 # `eth_sendRawTransactionSync` said "try again" of a transfer that had executed
 
+> Area: answers.
+
 **Found by** a test of the fixes to the API: `ledger/executed-transfer-answered-as-busy`.
 
 **How it showed.** While a stranger asked for old receipts, the call failed with -32005, which is a refusal. A wallet might have paid again.

@@ -1,5 +1,7 @@
 # An expired certificate replaced a good one
 
+> Area: answers.
+
 **Found by** an independent test of operators' procedures.
 
 **How it showed.** After a renewal put old files in place, no client could connect, and the node logged no error.

@@ -1,5 +1,7 @@
 # An expired key read an ended chain for ever
 
+> Area: strangers.
+
 **Found by** an independent test of the operator's tools.
 
 **How it showed.** After its expiry, a key signed a fresh login, and got its account's history from a private archive of an ended chain. So did a key that the successor had revoked.
@@ -13,3 +15,5 @@
 **Cost.** None.
 
 **Test.** `TestAKeyStopsReadingAnEndedChainAtItsExpiry` in `internal/node/rpc`.
+
+**What was open at commit 55fcbc4c.** A key that is revoked in a successor goes on reading the ended chain at its private nodes. It sees nothing that it could not read before. Shown by `TestKnownIssueAnEndedNodeTrustsAKeyForEver`.

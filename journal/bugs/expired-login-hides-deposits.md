@@ -1,5 +1,7 @@
 # An expired login hid deposits
 
+> Area: answers.
+
 **Found by** an independent test of Ethereum's libraries.
 
 **How it showed.** After their login expired, watchers at a private node got empty blocks and no error. They found 10 of 21 deposits.

@@ -1,5 +1,7 @@
 # An expired marker gave a backup a record, and revived an epoch that had ended
 
+> Area: finality.
+
 **Found by** an independent test of the fixes to rejoining: `epochs/expired-marker-revives-an-ended-epoch`.
 
 **How it showed.** A founder moved to another host for its upgrade, and the network grew. Its backup was then restored on the first host, which had not rebooted. It ran epoch 0 again, and the same money was final on two chains.

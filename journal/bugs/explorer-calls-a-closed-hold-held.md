@@ -1,5 +1,7 @@
 # The explorer called a closed hold "held"
 
+> Area: index.
+
 **Found by** an independent test of the pages.
 
 **How it showed.** A payer's rows said "held" of 256.00, under a balance with 20.00 held. A closed hold still said "If all is captured", and that line lacked the shop's share.

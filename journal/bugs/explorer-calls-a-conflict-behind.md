@@ -1,5 +1,7 @@
 # The explorer vouched for payments that had been undone
 
+> Area: index.
+
 **Found by** an independent test of the clients and connectors (`clients/explorer-calls-a-conflict-behind`).
 
 **How it showed.** While the index reported a conflict, the banner said that it was behind, and an open page went on saying "final".

@@ -1,5 +1,7 @@
 # The explorer showed no account in a zone that the index lacks
 
+> Area: index.
+
 **Found by** an independent test of the clients, as a lead: `clients/explorer-fails-in-an-unknown-time-zone`.
 
 **How it showed.** With `TZ=SystemV/EST5`, an account's page said "That did not work".

@@ -1,5 +1,7 @@
 # The explorer showed no account in a time zone without a name
 
+> Area: index.
+
 **Found by** an independent test of the clients: `clients/explorer-fails-in-an-unknown-time-zone`.
 
 **How it showed.** In Chromium with `TZ=:/etc/localtime` or `TZ=GMT+3`, every account's page said "That did not work".

@@ -1,5 +1,7 @@
 # Opened during an outage, the explorer told a shop "Not yours to see"
 
+> Area: index.
+
 **Found by** an independent test of the explorer: `clients/explorer-forbids-a-shop-after-an-outage`.
 
 **How it showed.** A shop opened the first page while the index's database was down. Afterwards the page said "Not yours to see", and stayed so.

@@ -1,5 +1,7 @@
 # The explorer hid what an index does not hold
 
+> Area: index.
+
 **Found by** a review of the explorer.
 
 **How it showed.** A search dropped an account for which the index said `not_held`, and a skipped block hid the payments whose reference was its number. Daily totals gave part of a day as the whole. One dropped day replaced the account's whole view with an error.

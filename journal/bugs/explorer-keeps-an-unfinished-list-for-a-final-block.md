@@ -1,5 +1,7 @@
 # The explorer kept an unfinished list for a final block
 
+> Area: index.
+
 **Found by** an independent test of the clients: `clients/explorer-keeps-an-unfinished-list-for-a-final-block`.
 
 **How it showed.** A block's page said "final" and "5 payments", and listed one, until it was reloaded.

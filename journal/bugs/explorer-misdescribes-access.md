@@ -1,5 +1,7 @@
 # The explorer called a revoked login an outage
 
+> Area: index.
+
 **Found by** writing the tests of the sign-in.
 
 **How it showed.** When a login's key was revoked, the banner said that the index did not answer. A group's token was said to show "0 accounts".

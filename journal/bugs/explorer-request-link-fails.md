@@ -1,5 +1,7 @@
 # The explorer's link to a request failed
 
+> Area: index.
+
 **Found by** an independent test of the clients and connectors (`clients/explorer-request-link-fails`).
 
 **How it showed.** `#/request/URI`, as documented, called every request malformed.

@@ -1,5 +1,7 @@
 # The explorer's search hid some references
 
+> Area: index.
+
 **Found by** an independent test of the pages.
 
 **How it showed.** `#1042` opened block 1,042. ` padded ` was said not to exist, and two spaces were shown as one. Each search for text also repeated a query that got HTTP 400.

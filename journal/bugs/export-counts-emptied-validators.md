@@ -1,5 +1,7 @@
 # `export` counted validators that had lost their disks
 
+> Area: finality.
+
 **Found by** an independent test of recovery.
 
 **How it showed.** Three emptied validators copied the fourth's short history, and the export dropped a sealed payment without a warning.

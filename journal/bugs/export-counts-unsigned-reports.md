@@ -1,5 +1,7 @@
 # Any node could report for a validator in an export
 
+> Area: finality.
+
 **Found by** the project's own reviews. The manual warned of it.
 
 **How it showed.** In a test, answers that only listed the validators' public keys passed for all their reports. So a hostile read node or proxy could hide a sealed block from the successor.

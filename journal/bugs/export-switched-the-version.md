@@ -1,5 +1,7 @@
 # An export switched the version of the protocol
 
+> Area: finality.
+
 **Found by** a review of version 4 before its release, and an independent test of upgrades.
 
 **How it showed.** The successor of a chain in version 3 began in version 4. So a recovery would have shut out every node, wallet and till of 0.2.0, although the operators had never switched.

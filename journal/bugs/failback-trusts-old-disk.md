@@ -1,5 +1,7 @@
 # A validator that got its seat back from a stand-in relied on its old disk, and kept a dead lane
 
+> Area: finality.
+
 **Found by** an independent test of the epochs: `epochs/failback-trusts-old-disk` and `epochs/lane-dead-after-stand-in`.
 
 **How it showed.** A validator was cut off, and rebuilt elsewhere under a new key. Later that key was brought home. The old disk voted at once, and undid a final payment. With the old key back in the seat, its lane dropped every payment instead.

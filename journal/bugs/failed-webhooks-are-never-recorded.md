@@ -1,5 +1,7 @@
 # After an outage of its server, a shop's webhooks never resumed
 
+> Area: index.
+
 **Found by** an independent test of the index: `clients/failed-webhooks-are-never-recorded`.
 
 **How it showed.** PostgreSQL was a round trip of 60 ms away. A shop was paid 4,000 times while its server was down, and got no webhook once that was back.

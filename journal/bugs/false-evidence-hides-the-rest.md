@@ -1,5 +1,7 @@
 # One piece of evidence that failed hid the rest from a read node
 
+> Area: finality.
+
 **Found by** reading the code. No script shows it.
 
 **How it showed.** A read node dropped all that followed the first piece which it could not verify.

@@ -1,5 +1,7 @@
 # A false signer made honest read nodes ban each other
 
+> Area: strangers.
+
 **Found by** an independent test of seals.
 
 **How it showed.** One upstream changed a receipt's signer, and the nodes below its follower banned that follower for a minute.

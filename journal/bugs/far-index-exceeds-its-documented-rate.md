@@ -1,5 +1,7 @@
 # A far index went over its documented rate, and so went stale
 
+> Area: index.
+
 **Found by** an independent test of the clients: `clients/far-index-exceeds-its-documented-rate`.
 
 **How it showed.** An index 440 ms from its node, with a token for the runbook's 60 calls a second, was refused and called itself stale.

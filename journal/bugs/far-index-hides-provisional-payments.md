@@ -1,5 +1,7 @@
 # An index 200 ms from its node called itself stale
 
+> Area: index.
+
 **Found by** an independent test of the clients: `clients/far-index-hides-provisional-payments`.
 
 **How it showed.** With a round trip of 280 ms and no fault, 84 of 200 questions at the level `provisional` got `behind`.

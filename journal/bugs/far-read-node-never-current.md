@@ -1,5 +1,7 @@
 # A read node 300 ms from its upstream answered nothing
 
+> Area: halts.
+
 **Found by** an independent test of the clients: `clients/far-read-node-never-current`.
 
 **How it showed.** With a round trip of 300 ms the node was never current, and so refused every call as `behind`.

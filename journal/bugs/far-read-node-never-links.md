@@ -1,5 +1,7 @@
 # A read node 800 ms from its only seed never linked to it
 
+> Area: halts.
+
 **Found by** an independent test of the clients: `clients/far-read-node-never-links`.
 
 **How it showed.** With no fault, the node stayed at seq 0 with `no upstream`, although it should follow up to a round trip of about a second.

@@ -1,5 +1,7 @@
 # Validators that were far apart deposed most new proposers
 
+> Area: halts.
+
 **Found by** the simulator, while we measured [another fix](longer-route-refuses-a-light-load.md). `history/far-validators-depose-each-successor` shows it on real processes.
 
 **How it showed.** Five validators had round trips of 250 ms, 100 payments a second, and no fault. In 16 s, 150 verdicts were late, one took 3 s, and 45% of the sends were refused as `cut_off`.

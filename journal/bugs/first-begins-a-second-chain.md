@@ -1,5 +1,7 @@
 # `resume` went on from less than a running read node held
 
+> Area: finality.
+
 **Found by** an independent test of recovery.
 
 **How it showed.** All founders were rebuilt, and `resume --first` began a second chain beside a read node that had the first. Hosts that were restored from images resumed in the same way.

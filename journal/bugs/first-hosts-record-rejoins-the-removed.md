@@ -1,5 +1,7 @@
 # A record that was left on a validator's first host revived the removed half
 
+> Area: finality.
+
 **Found by** an independent test of the fixes to rejoining: `epochs/first-hosts-record-rejoins-the-removed`.
 
 **How it showed.** A validator moved, and had a part in a restart that removed two of four. Its new host was lost, so it started on the first with an empty disk, and reached only the removed two. The same money was final on two chains.

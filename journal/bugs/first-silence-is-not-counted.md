@@ -1,5 +1,7 @@
 # An index that had never heard a current node counted no silence
 
+> Area: index.
+
 **Found by** an independent reading of the index, and by an independent test of it: `clients/index-begun-in-a-halt-announces-from-its-buffer`.
 
 **How it showed.** An index that starts during a halt, and is then suspended, could take [events from a buffer](buffered-events-confirm-undone-rows.md) as confirming rows that have since been undone.

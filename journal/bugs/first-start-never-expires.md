@@ -1,5 +1,7 @@
 # `resume --first` began a chain again, however old it was
 
+> Area: finality.
+
 **Found by** the project's own reviews, and shown by an independent test of recovery.
 
 **How it showed.** All founders were rebuilt by the steps of the installation. With no read node in reach, they began a second chain under the same id.

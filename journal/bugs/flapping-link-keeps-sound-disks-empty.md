@@ -1,5 +1,7 @@
 # One flapping link kept sound disks empty for as long as it flapped
 
+> Area: halts.
+
 **Found by** an independent test of the fixes to rejoining: `epochs/flapping-link-keeps-sound-disks-empty`.
 
 **How it showed.** All hosts rebooted, and their validators were started twice. One link was lost for half a second in every four. The chain never resumed, and the validators said that they had no data.

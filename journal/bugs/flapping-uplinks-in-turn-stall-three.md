@@ -1,5 +1,7 @@
 # Uplinks that flap in turn stalled the healthy two of three validators
 
+> Area: load.
+
 **Found by** an independent check of clients' histories: `history/flapping-uplinks-in-turn-stall-three`.
 
 **How it showed.** Three validators carried 900 payments a second. The proposer's uplink fell to 0.2 Mbit/s three times in 3 s, then the next proposer's, and so on.

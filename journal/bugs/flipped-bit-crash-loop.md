@@ -1,5 +1,7 @@
 # Damage in old history stopped a node at every read, for ever
 
+> Area: storage.
+
 **Found by** independent tests of disks, read nodes and the operator's tools: `disks/flipped-bit-crash-loop`, `readers/damaged-row-crash-loop` and `operator/hot-copy-crash-loop`.
 
 **How it showed.** After one flipped bit in a volume, or a restore from a copy that was taken file by file, any client could end the process. Each start found nothing wrong.

@@ -1,5 +1,7 @@
 # A flipped bit in an archive's manifest spoilt every later save
 
+> Area: storage.
+
 **Found by** an independent test of the operator's tools.
 
 **How it showed.** The archive went on saving and vouching, and the validator pruned. At the archive's next start, neither its folder nor any later catalog could be opened, so those final blocks were on no node. After a day it had also deleted the last sound catalogs.

@@ -1,5 +1,7 @@
 # A flipped bit on an archive's disk replaced the bucket's good copy
 
+> Area: storage.
+
 **Found by** an independent test of storage.
 
 **How it showed.** A bit flipped in an open volume, whose rows validators had pruned. The block was `pruned` everywhere, and after the next save a refill brought back the same bit.

@@ -1,5 +1,7 @@
 # One large event stopped a subscriber for good
 
+> Area: clients.
+
 **Found by** an independent test of the clients: `clients/follow-hops-for-ever-at-a-large-event` and `clients/one-burst-blinds-a-shop-for-good`.
 
 **How it showed.** A stranger sent a shop some thousand declined payments at once. A subscriber with two nodes then hopped between them for ever, and looked online. On a slower link, one with a single node timed out for ever.

@@ -1,5 +1,7 @@
 # The time of forged sends revealed a key's budget
 
+> Area: strangers.
+
 **Found by** an independent test of the API.
 
 **How it showed.** At a private node, a batch of forgeries took 3.5 ms if their amount was within a key's budget, and 5.3 ms if not. A stranger bisected the budget to the cent in 15 s.

@@ -1,5 +1,7 @@
 # Any change of validators kept one side of a fork from halting
 
+> Area: finality.
+
 **Found by** the project's own reviews, and shown by `epochs/fork-halts-only-the-side-that-did-not-change`.
 
 **How it showed.** One side of a fork gave a validator an address before the sides met. It reported the fork and ran on, although the keys that had voted on the other side were still a majority of its own.

@@ -1,5 +1,7 @@
 # A fork halted nobody if both sides had changed their validators
 
+> Area: finality.
+
 **Found by** reading the code, and shown on real processes by an independent test of the epochs: `epochs/fork-unnoticed-if-both-sides-change`.
 
 **How it showed.** Two sides each ended epoch 0 with a change of their own. Their validators called each other, and neither logged anything. After a first fix they reported the fork, and both chains ran on.

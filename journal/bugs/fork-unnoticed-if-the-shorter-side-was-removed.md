@@ -1,5 +1,7 @@
 # Nobody reported a fork whose shorter side had been removed on the other
 
+> Area: finality.
+
 **Found by** a test that draws forks from seeds, and shown on real processes by `epochs/fork-unnoticed-if-the-shorter-side-was-removed`.
 
 **How it showed.** The sides met, and the shorter one said only that its validators had been removed. A payment that was final there was gone, and no node kept evidence.

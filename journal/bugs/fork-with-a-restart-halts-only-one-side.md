@@ -1,5 +1,7 @@
 # A fork halted only the side that had been restarted
 
+> Area: finality.
+
 **Found by** an independent test of the core.
 
 **How it showed.** Two keys of seven ran twice. The sealed side was restarted, and then the links were mended. It halted, while the other side went on and finalized the same money.
@@ -14,3 +16,5 @@ The earlier certificate would do there too, but a call has room for one lock, an
 **Cost.** One certificate in such a call.
 
 **Test.** `TestAForkHaltsBothSidesThoughTheyHaveRestartedSince` and `TestKnownIssueSidesThatHaveBothRestartedFromUnlockedBasesRunOn` in `internal/node/epochsync`.
+
+**What was open at commit 55fcbc4c.** If both sides of a fork were restarted under an earlier release, a side does not halt when they meet if the other's restart began after an unlocked partial block. End the chain. Shown by `TestKnownIssueSidesThatHaveBothRestartedFromUnlockedBasesRunOn`.

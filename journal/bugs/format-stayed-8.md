@@ -1,5 +1,7 @@
 # The folder gained rows, and its format stayed 8
 
+> Area: storage.
+
 **Found by** a review of the changes since c6bd9ba: `operator/older-build-opens-a-newer-folder`.
 
 **How it showed.** That build opened a later one's folder and wrote to it, though it knew neither the table `OtherSides` nor two rows of `Purpose`, and would leave those out of date.

@@ -1,5 +1,7 @@
 # A former key that was loaded later sealed a second side
 
+> Area: finality.
+
 **Found by** an independent test of the fixes to sealing and recovery.
 
 **How it showed.** As with [a key that was added again](readded-key-seals-a-second-side.md), but the validator came back with a new key. Its former key was then saved as `.next`, and completed the handover.

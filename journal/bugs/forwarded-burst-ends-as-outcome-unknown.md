@@ -1,5 +1,7 @@
 # A burst that was sent through another validator ended as `outcome_unknown`
 
+> Area: load.
+
 **Found by** an independent check of clients' histories. `history/forwarded-burst-ends-as-outcome-unknown` shows it.
 
 **How it showed.** Without any fault, a quiet lane 40 ms from the others got 2,500 payments at once through another validator, four times. Up to 440 of the 10,000 got neither an acceptance nor a refusal.

@@ -1,5 +1,7 @@
 # Four addresses denied everybody a page of the index
 
+> Area: strangers.
+
 **Found by** an independent test of the index (`clients/four-addresses-deny-every-page`). It came with the index's [limits on callers](../../docs/index.md#limits).
 
 **How it showed.** 400 connections from four addresses each left one page unread. The operator's own `/v1/payments` then got `unavailable`, 20 times of 20.

@@ -1,5 +1,7 @@
 # A group's fresh file leaked earlier webhooks, and withheld Ethereum's blocks
 
+> Area: answers.
+
 **Found by** the project's own tests, which [the fix for slowly written files](group-files-that-are-mended-or-slow.md) had forced to backdate their files.
 
 **How it showed.** For a minute after a file was made or lost a member, the group heard of a newcomer's payments from before it joined, and a node refused the group's token every block with transfers.

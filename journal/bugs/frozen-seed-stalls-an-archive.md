@@ -1,5 +1,7 @@
 # A frozen seed stalled an archive's fetching for 30 s
 
+> Area: storage.
+
 **Found by** an independent reading of the code: `operator/frozen-seed-stalls-an-archive`.
 
 **How it showed.** A new archive fetched no history while it waited for a paused seed, although its other seed had everything.

@@ -1,5 +1,7 @@
 # A start on a full btrfs volume removed a sound record
 
+> Area: storage.
+
 **Found by** following up the cost of [an earlier fix](full-volume-loses-sound-records.md): `epochs/full-btrfs-volume-loses-records`.
 
 **How it showed.** As there: after restarts on a full volume and a stop of 16 s, the chain waited for `disk trust`.

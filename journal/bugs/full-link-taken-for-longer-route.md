@@ -1,5 +1,7 @@
 # A link that had just filled was taken for a longer route, and accepted payments were lost
 
+> Area: load.
+
 **Found by** the scorecard, after [congestion control](../congestion-window.md#what-it-costs-elsewhere) was added. It has no script: run `scripts/scorecard regions-squeezed`.
 
 **How it showed.** When every region's link shrank to 50 Mbit/s at full load, up to 12,137 verdicts were late, against none before congestion control.
@@ -26,3 +28,9 @@ What remains is [a known issue](../../docs/known-issues.md#load). These were tri
 The other rows that congestion control made worse are waits or throughput, and stay as that entry records them.
 
 **Test.** `TestALaneIsLateAlsoIfItsHeartbeatsAre`.
+
+**What was open at commit 55fcbc4c.** A thin link's shaper allows bursts of over 500 KB. Probes do not notice it, so a larger burst can be dropped. Shown by `TestKnownIssueAShaperThatAllowsLargeBurstsFoolsTheProbes`.
+
+A lane on a link of under 24 Mbit/s gets a burst. It may refuse although there is room. Shown by `TestKnownIssueALaneOnAThinLinkRefusesABurstThatFits`.
+
+Delays suddenly grow or vary by over 80 ms, or a halt ends. Payments are refused although there is room, because a link that has just filled looks the same. When all delays grew to 110 ms on a busy machine, from none to two thirds were. Shown by `TestKnownIssueRefusalsAndWaitsAfterAChange`.

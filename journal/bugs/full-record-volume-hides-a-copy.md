@@ -1,5 +1,7 @@
 # A record that could not be written made a backup pass for the current disk
 
+> Area: finality.
+
 **Found by** an independent test of the fixes to records: `epochs/full-record-volume-hides-a-copy`.
 
 **How it showed.** The volume with the records was full when three validators were stopped for a backup. Later they all got those backups, and resumed at once, without a final payment that a read node held.

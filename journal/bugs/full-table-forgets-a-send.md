@@ -1,5 +1,7 @@
 # With a full table of sends, a node again refused bytes that it had passed on
 
+> Area: answers.
+
 **Found by** an independent test of [an earlier fix](repeat-is-refused-after-eight-slots.md): `ledger/full-table-forgets-a-send`.
 
 **How it showed.** A stranger's flood over a breaking uplink left over a million sends without an answer. A till's send then got `outcome_unknown`, its repeat got `cut_off` with the scope `send`, and the payment became final.

@@ -1,5 +1,7 @@
 # A start on a full volume removed a sound record
 
+> Area: halts.
+
 **Found by** an independent test of the fixes to records: `epochs/full-volume-loses-sound-records`.
 
 **How it showed.** A growing log filled the volume with the records, and the validators were started again one by one. After a later stop of 16 s they all said that they had no data.

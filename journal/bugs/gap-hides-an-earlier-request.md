@@ -1,5 +1,7 @@
 # A gap in the history hid an earlier request
 
+> Area: index.
+
 **Found by** an independent reading of the code.
 
 **How it showed.** After a jump to a snapshot, a node said `pruned` of a paid request whose whole lifetime it held.

@@ -1,5 +1,7 @@
 # Copying the same genesis over the installed one crashed a node
 
+> Area: storage.
+
 **Found by** an independent test of the operator's tools: `operator/genesis-recopy-crash`.
 
 **How it showed.** A running node died of SIGBUS during `cp`.

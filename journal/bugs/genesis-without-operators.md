@@ -1,5 +1,7 @@
 # A failed step gave a network that could never be changed
 
+> Area: answers.
+
 **Found by** following the installation by hand, as a user without the folder for the operators' keys.
 
 **How it showed.** `key new` failed, but the shell had already made empty `.pub` files. `genesis --operators ""` then succeeded on every host, with equal chain ids, and the network ran. Only the line `operators 0` told of it.

@@ -1,5 +1,7 @@
 # A lock that the operators had given up halted the chain at the next reboot
 
+> Area: halts.
+
 **Found by** an independent test of the operator's tools: `epochs/given-up-lock-halts-the-next-reboot`.
 
 **How it showed.** The chain was resumed from backups, and `disk trust` gave up a later lock that a read node had shown. Before the chain was as long again, all validators rebooted. They waited for that lock once more.

@@ -1,5 +1,7 @@
 # Go's hedges cancelled their own connection to the only live node
 
+> Area: clients.
+
 **Found by** an independent test of the clients: `clients/go-hedges-cancel-their-own-dials`.
 
 **How it showed.** A failover to a far node began seven connections, and threw six away just before they were ready.

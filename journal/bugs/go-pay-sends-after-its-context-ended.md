@@ -1,5 +1,7 @@
 # Go's Pay charged a customer who had cancelled
 
+> Area: clients.
+
 **Found by** an independent test of the clients: `clients/go-pay-sends-after-its-context-ended`.
 
 **How it showed.** With a context that had already ended, `Pay` returned "context canceled", and the money moved.

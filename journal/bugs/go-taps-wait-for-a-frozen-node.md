@@ -1,5 +1,7 @@
 # A frozen node held every new purchase for 1.5 s
 
+> Area: clients.
+
 **Found by** an independent test of the clients: `clients/go-taps-wait-for-a-frozen-node`.
 
 **How it showed.** `PurchaseFor` waited out the client's patience before `Pay` could hedge.

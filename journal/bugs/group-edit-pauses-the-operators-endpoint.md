@@ -1,5 +1,7 @@
 # An edit of a group paused the operator's endpoint
 
+> Area: index.
+
 **Found by** an independent test of the index's fixes.
 
 **How it showed.** The operator had added a merchant's endpoint under 0.2.0. When the merchant left a group after the upgrade, the endpoint was paused, although no token had been withdrawn.

@@ -1,5 +1,7 @@
 # Webhooks went wrong around a group's file that was mended, or written slowly
 
+> Area: index.
+
 **Found by** an independent test of [the fix for a new member's first sale](new-members-first-sale-is-never-announced.md).
 
 **How it showed.** After a mistake was mended, a new member's `hold.expired` came before its `hold.placed`. While a mistake lasted, a restart of the database held back the ends of all holds and requests. A file that a script took seconds to rewrite lost the webhooks of its later rows. Reading the code showed two more: a request of a member that had just joined could not be watched, and `hold.expired` said `final` to an endpoint at `sealed`.

@@ -1,5 +1,7 @@
 # Losing half of the datagrams was worse than losing all
 
+> Area: load.
+
 **Found by** an independent test of the core under faults (`history/half-lost-datagrams-refuse-payments`).
 
 **How it showed.** With 50 or 60% of datagrams lost and perfect TCP, 12 to 34% of payments were refused at a light load.

@@ -1,5 +1,7 @@
 # A client's dead connection kept its token out for a quarter of an hour
 
+> Area: halts.
+
 **Found by** an independent test of hostile and broken input: `input/half-open-connection-locks-token-out`.
 
 **How it showed.** After a till's address had changed, its new connections got `too_many_connections` for 946 s.

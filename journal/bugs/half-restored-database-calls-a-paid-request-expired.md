@@ -1,5 +1,7 @@
 # An index answered from a database that was half restored
 
+> Area: index.
+
 **Found by** following up a tester's lead. `clients/half-restored-database-calls-a-paid-request-expired` shows it, with the tables in an order that `pg_restore --jobs` may choose.
 
 **How it showed.** Without `--single-transaction`, the index read its progress before the payments had arrived, and called a paid request expired. A test then showed that any restore could leave short totals for good, if it came while a segment was being added up.

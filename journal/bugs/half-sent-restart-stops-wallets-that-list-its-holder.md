@@ -1,5 +1,7 @@
 # A restart that never began stopped wallets
 
+> Area: clients.
+
 **Found by** an independent test of [an earlier fix](waiting-client-ignores-a-restart.md), which caused it: `epochs/half-sent-restart-stops-wallets-that-list-its-holder`.
 
 **How it showed.** A forced restart reached one validator, which was cut off from the others. The chain ran on. A wallet that listed that validator last stopped paying after some seconds.

@@ -1,5 +1,7 @@
 # A half-upgraded chain resumed from less than was locked
 
+> Area: finality.
+
 **Found by** an independent test of upgrades.
 
 **How it showed.** With one validator upgraded and two on backups, the chain resumed by itself without a final payment.

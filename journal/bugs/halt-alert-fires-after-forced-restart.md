@@ -1,5 +1,7 @@
 # After a forced restart, the alert for a halt paged for a healthy chain
 
+> Area: halts.
+
 **Found by** an independent test of the operator's tools (`epochs/halt-alert-fires-after-forced-restart`).
 
 **How it showed.** In a real Prometheus the page began 30 s after the chain had resumed, and would have lasted for up to an hour.

@@ -1,5 +1,7 @@
 # Losing most datagrams stopped the chain, although TCP was perfect
 
+> Area: halts.
+
 **Found by** an independent test of hostile input (`input/heavy-udp-loss-halts-chain`).
 
 **How it showed.** With 80% of datagrams lost, 8 of 20 blocks became final. With all of them lost, every one did.

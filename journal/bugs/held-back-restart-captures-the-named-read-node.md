@@ -1,5 +1,7 @@
 # `act submit` gave a restart to read nodes, which can neither begin it nor hold it back
 
+> Area: finality.
+
 **Found by** an independent test of the epochs: `epochs/held-back-restart-captures-the-named-read-node` and `epochs/restart-taken-only-by-a-read-node-exits-0`.
 
 **How it showed.** A restart was held back, but the read node that the runbook names had taken it, and turned wallets away from the running chain.

@@ -1,5 +1,7 @@
 # The holder of a half-sent restart gave Ethereum receipts that the chain then replaced
 
+> Area: answers.
+
 **Found by** an independent test of restarts: `epochs/held-back-restart-gives-ethereum-receipts`.
 
 **How it showed.** A wallet waited in `eth_sendRawTransactionSync` at a proposer that was cut off. A forced restart reached only that validator. The call returned status 1, and the running chain then gave the nonce to a rival. `newHeads` announced the replaced blocks.

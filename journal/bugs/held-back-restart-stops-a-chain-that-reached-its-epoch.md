@@ -1,5 +1,7 @@
 # A restart that never began could stop the chain once that had reached its epoch
 
+> Area: strangers.
+
 **Found by** reading [an earlier fix](stranger-replays-a-held-back-restart.md), and shown by `epochs/held-back-restart-stops-a-chain-that-reached-its-epoch`.
 An independent test of the epochs found it too: `epochs/stranger-halts-with-a-held-back-restart-of-a-reached-epoch`.
 

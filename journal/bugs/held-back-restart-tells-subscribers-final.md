@@ -1,5 +1,7 @@
 # The holder of a half-sent restart called blocks final that the chain then replaced
 
+> Area: finality.
+
 **Found by** the simulator's weather `storm-half-sent`, and shown on real processes by `epochs/held-back-restart-tells-subscribers-final`.
 
 **How it showed.** A forced restart reached one validator, which had proposed partial blocks that nobody had locked. It told its subscribers that those were locked. The three validators that the restart removed then resumed, and replaced them. The restart never began.

@@ -1,5 +1,7 @@
 # A held-up authorization undid a revocation
 
+> Area: ledger.
+
 **Found by** an independent test of the SDK.
 
 **How it showed.** A key whose revocation was final came back and spent 300.00.

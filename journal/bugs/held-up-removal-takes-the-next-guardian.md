@@ -1,5 +1,7 @@
 # A removal that was held up took the next guardian
 
+> Area: ledger.
+
 **Found by** an independent test of the clients.
 
 **How it showed.** A paused node held the removal of a guardian. The owner named another elsewhere, and then had none.

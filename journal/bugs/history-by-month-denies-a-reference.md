@@ -1,5 +1,7 @@
 # A history of one month denied a reference of another
 
+> Area: index.
+
 **Found by** an independent test of the commands.
 
 **How it showed.** `kestrel history --reference R --month M` said flatly that the index has no such payment.

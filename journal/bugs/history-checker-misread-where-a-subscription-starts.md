@@ -1,5 +1,7 @@
 # The checker of histories misread where a subscription starts
 
+> Area: tests.
+
 **Found by** a run with slow disks, and explained in a review of the tests.
 
 **How it showed.** With `disk V 350ms` as the first step, three runs of three printed `WRONG C12`. The nodes' events were right.

@@ -1,5 +1,7 @@
 # A hogged token hid a restart
 
+> Area: clients.
+
 **Found by** the work on [an earlier fix](spent-token-hides-a-restart.md): `clients/hogged-token-hides-a-restart`.
 
 **How it showed.** A forced restart removed validators that ran on unaware. A till listed one of those, and a node of the restarted chain, where another till took all of their token's rate. It called money final that the chosen chain never had.

@@ -1,5 +1,7 @@
 # In a backlog, `hold.expired` got a lower sequence than `hold.placed`
 
+> Area: index.
+
 **Found by** an independent test of the index.
 
 **How it showed.** A group's file came back after 30,000 payments. Holds that expired meanwhile had "open" as their latest word.

@@ -1,5 +1,7 @@
 # After an adoption, `hold.expired` came again with its old id and other figures
 
+> Area: index.
+
 **Found by** an independent test of the clients, by reading.
 
 **How it showed.** If a successor left out a partial capture and the hold's expiry, the index announced the expiry again with the right figures. A shop would ignore that as a repeat.

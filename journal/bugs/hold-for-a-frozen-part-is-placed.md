@@ -1,5 +1,7 @@
 # A hold was placed that could not be captured
 
+> Area: ledger.
+
 **Found by** an independent test of the ledger.
 
 **How it showed.** A hold with a part for a frozen seller was paid, and each capture was declined.

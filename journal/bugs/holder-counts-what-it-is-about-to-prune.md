@@ -1,5 +1,7 @@
 # A validator counted as the holder of blocks that it was about to prune
 
+> Area: storage.
+
 **Found by** a rerun of `operator/overruling-act-skips-history-check`, which shows it by chance.
 
 **How it showed.** The only validator that kept everything was removed just as the others pruned for the first time.

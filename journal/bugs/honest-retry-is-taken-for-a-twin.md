@@ -1,5 +1,7 @@
 # A retry of one Ethereum transfer was refused as a second payment
 
+> Area: answers.
+
 **Found by** an independent test of the fixes, before any release had it.
 
 **How it showed.** viem estimated the gas and sent once. Its connection was reset, and its retry got `already known`, which it words as "Try increasing the nonce". The transfer executed, so an app that obeyed paid twice.

@@ -1,5 +1,7 @@
 # Hosts had a fixed time to get ready
 
+> Area: tests.
+
 **Found by** runs of the suite on starved processors. It was a known issue.
 
 **Cause.** Hosts must agree on when the load begins, and that time was chosen before their processes were launched: 10 to 13 s ahead in the tests. A host that needed longer failed the run.

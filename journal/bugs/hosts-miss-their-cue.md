@@ -1,5 +1,7 @@
 # On separate hosts a fault was not applied if its partial block was late
 
+> Area: tests.
+
 **Found by** CI on a starved machine: `TestSeparateHostsAgreeOnTheirFaultsAndMakeOneCheckedReport` failed with "no host applied it".
 
 **How it showed.** Stopping every process of that test's run for 0.6 s or 1.6 s, across the time of its kill, gives the same message.

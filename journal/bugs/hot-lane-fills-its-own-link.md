@@ -1,5 +1,7 @@
 # A hot lane ran its own link so full that it dropped payments
 
+> Area: load.
+
 **Found by** the simulator: `kestrel sim --weather overload-uplink` failed 1 to 7 seeds of 300, whatever else had changed. It has no script.
 
 **How it showed.** One lane outgrew its link. For half a second its sub-blocks were 100 to 110 ms late, and it refused nothing. Then repairs filled the link, and 38 accepted payments missed their block.

@@ -1,5 +1,7 @@
 # An X25519 key in an HSM got an address
 
+> Area: answers.
+
 **Found by** an independent test with outside programs.
 
 **How it showed.** `key show` printed an address from which the HSM could never pay.

@@ -1,5 +1,7 @@
 # An archive that hung made a new disk fetch one answer every 30 s
 
+> Area: storage.
+
 **Found by** reading the code: `operator/hung-archive-slows-a-new-disk`.
 
 **How it showed.** One validator had pruned, another had everything, and the archive was paused. After 80 s a new disk still lacked 103 blocks. With the archive stopped it had all after 4 s.

@@ -1,5 +1,7 @@
 # A validator whose disk hung counted as ready for a change
 
+> Area: halts.
+
 **Found by** an independent test of the disks: `disks/hung-disk-counts-as-ready`.
 
 **How it showed.** One of three validators had cast no vote for 12 s. An act that removed another was accepted, and halted the chain.

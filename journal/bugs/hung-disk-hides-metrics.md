@@ -1,5 +1,7 @@
 # A hung disk hung the metrics, so its alert could not fire
 
+> Area: halts.
+
 **Found by** independent tests of the disks and of the operators' tools: `disks/hung-disk-hides-metrics` and `operator/hung-disk-alert-silent`.
 
 **How it showed.** Seconds after a disk hung, every scrape timed out, and `KestrelDiskHung` never got a sample.

@@ -1,5 +1,7 @@
 # A hung disk cost every scrape a second for each gauge
 
+> Area: halts.
+
 **Found by** running `disks/hung-disk-costs-no-more-than-a-death`, after an independent review had noted that it never compared with a death.
 
 **How it showed.** A validator whose disk hung gave no metrics within the script's 2 s.

@@ -1,5 +1,7 @@
 # A hung disk kept a conflict out of a healthy database
 
+> Area: index.
+
 **Found by** an independent test of the index: `clients/hung-folder-keeps-a-conflict-from-the-database`. It came with [the file that remembers a conflict](index-forgets-a-conflict-that-its-database-refused.md).
 
 **How it showed.** An index found a conflict while its host's disk hung and its PostgreSQL was well. It was killed, started with only the undone side in reach, and announced a payment of that side as final.

@@ -1,5 +1,7 @@
 # `KestrelDiskHung` could not fire for a read node or an archive
 
+> Area: halts.
+
 **Found by** an independent test of the operator's tools: `operator/hung-read-node-alert-silent`.
 
 **How it showed.** Their disks hung, and no scrape had `kestrel_disk_latest_sync_seconds`.

@@ -1,5 +1,7 @@
 # A read node whose loop was stuck answered no send
 
+> Area: answers.
+
 **Found by** an independent check of clients' histories: `history/hung-read-node-never-answers-sends`. It is the twin of [a validator's bug](stuck-loop-holds-sends-for-ever.md).
 
 **How it showed.** A read node's syncs hung under load, until its store took no more writes. About 280 sends then had no answer until the disk came back, up to 13 s later.

@@ -1,5 +1,7 @@
 # A hung store held up recent history
 
+> Area: storage.
+
 **Found by** an independent test of storage.
 
 **How it showed.** Beside one reader of old history, others waited up to 19 s for recent blocks.

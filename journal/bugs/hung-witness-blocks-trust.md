@@ -1,5 +1,7 @@
 # One hung disk and one reboot halted the chain, with a false diagnosis
 
+> Area: halts.
+
 **Found by** an independent test of the disks: `disks/hung-witness-blocks-trust`.
 
 **How it showed.** The rebooted validator named nobody, or said that most disks were empty. `disk trust` failed, or changed nothing.

@@ -1,5 +1,7 @@
 # A stranger's idle calls kept empty disks from fetching
 
+> Area: strangers.
+
 **Found by** an independent test of the epochs: `epochs/idle-callers-keep-empty-disks-from-fetching`. [An earlier fix](known-removed-founder-refills-the-others.md) had brought it in.
 
 **How it showed.** Two of four validators got new disks in epoch 0. One address without a key made four idle calls a second, and the chain stood still until it stopped.

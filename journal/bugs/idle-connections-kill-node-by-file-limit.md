@@ -1,5 +1,7 @@
 # Idle connections made validators exit for want of files
 
+> Area: strangers.
+
 **Found by** an independent test of hostile input: `input/idle-connections-kill-node-by-file-limit`.
 
 **How it showed.** With the kernel's default of 4,096 open files, as many idle connections made a validator's next sync fail.

@@ -1,5 +1,7 @@
 # A full node closes a WebSocket in use, and keeps idle connections
 
+> Area: strangers.
+
 **Found by** an independent test of [the fix for proxies](strangers-shut-out-a-proxy-with-a-token.md), which had caused it: `clients/idled-flag-evicts-a-live-websocket`.
 
 **How it shows.** A node with `--open-to clients` is full. A connection that has carried a token is used again, for a WebSocket without one, and is closed to make room.

@@ -1,5 +1,7 @@
 # The image's documented mounts left no place for the record
 
+> Area: halts.
+
 **Found by** an independent test of the fixes to rejoining (`epochs/image-mounts-leave-no-record`).
 
 **How it showed.** With the keys on a read-only mount, validators ran with only a warning. After a reboot of all hosts they said that they had no data, and the chain waited for its operators.

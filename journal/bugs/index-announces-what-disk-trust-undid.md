@@ -1,5 +1,7 @@
 # After the chain was resumed from backups, the index announced payments that were undone
 
+> Area: index.
+
 **Found by** an independent test of the operator's tools: `epochs/index-announces-what-disk-trust-undid`.
 
 **How it showed.** All disks were lost, and `disk trust` resumed the chain from backups that were 40 s old. Ten seconds later the index sent a webhook for a final payment whose money had been spent again.

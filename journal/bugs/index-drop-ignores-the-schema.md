@@ -1,5 +1,7 @@
 # `index-drop` changed a database of another version
 
+> Area: index.
+
 **Found by** an independent reading of the index.
 
 **How it showed.** The command moved the horizon in a database whose schema was newer or older than its own. An index of that version then deletes the rows by its own rules, which cannot be undone.

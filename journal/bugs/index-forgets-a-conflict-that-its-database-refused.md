@@ -1,5 +1,7 @@
 # An index that ended while its database was down forgot its conflict
 
+> Area: index.
+
 **Found by** a review of [an earlier fix](conflict-from-an-outage-is-never-saved.md): `clients/index-forgets-a-conflict-that-its-database-refused`.
 
 **How it showed.** An index found a conflict while its database took no writes, and was killed. At its next start it reached only the undone side, and announced a payment of that side as final.

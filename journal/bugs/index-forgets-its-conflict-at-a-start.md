@@ -1,5 +1,7 @@
 # An index forgot its conflict at a start
 
+> Area: index.
+
 **Found by** an independent test of the clients: `clients/index-forgets-its-conflict-at-a-start`.
 
 **How it showed.** An index had found that a forced restart undid its chain. Started again, it reached a removed validator first, and sent a final webhook for a payment that the chosen chain never had.

@@ -1,5 +1,7 @@
 # An index went on with the abandoned side, although it polled a node that had the restart
 
+> Area: index.
+
 **Found by** an independent test of the clients: `clients/index-ignores-a-restart-that-its-second-node-reports`.
 
 **How it showed.** A forced restart removed validators that ran on unaware. An index whose first node was one of those called itself current, and sent a final webhook for money that the chosen chain never had.

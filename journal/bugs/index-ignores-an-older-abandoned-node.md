@@ -1,5 +1,7 @@
 # An index learnt of no restart from an abandoned node of an older build
 
+> Area: index.
+
 **Found by** a review of [an earlier fix](new-client-ignores-an-old-nodes-restart.md), which left it open. It has no script.
 
 **How it showed.** The index's only node was of a build that sends no `beginning`, and a forced restart had abandoned it. The index was `stale`, but showed the undone payments as final.

@@ -1,5 +1,7 @@
 # An index that caught up during a pause never got the last seal
 
+> Area: index.
+
 **Found by** an independent test of the operator's procedures.
 
 **How it showed.** An index was down while a payment was sealed, and came back after sealing had paused. At the level `sealed` it did not find the payment, and held its webhook.

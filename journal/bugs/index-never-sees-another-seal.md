@@ -1,5 +1,7 @@
 # An index never saw another seal
 
+> Area: index.
+
 **Found by** an independent test of the clients.
 
 **How it showed.** After its node had joined by a snapshot, an index's level `sealed` stood still.

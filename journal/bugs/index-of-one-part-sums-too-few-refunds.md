@@ -1,5 +1,7 @@
 # An index of one part's payee summed too few of a split's refunds
 
+> Area: index.
+
 **Found by** an independent test of the index.
 
 **How it showed.** An index that held only a fee's account listed no refund of the sale, although the seller had given back 90.

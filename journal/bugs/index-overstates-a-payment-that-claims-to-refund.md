@@ -1,5 +1,7 @@
 # An index overstated a payment that claimed to be a refund
 
+> Area: index.
+
 **Found by** an independent test of the clients.
 
 **How it showed.** A shop refunded 20,000.00 for a cent.

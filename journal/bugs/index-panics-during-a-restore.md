@@ -1,5 +1,7 @@
 # The index panicked while a dump was being restored under it
 
+> Area: index.
+
 **Found by** an independent test that followed the leads in the clients (`leads-clients/index-panics-during-a-restore`). The script shows it only by chance.
 
 **How it showed.** "index out of range [-1]", in 3 of 8 runs of a plain `pg_restore` over a slow link.

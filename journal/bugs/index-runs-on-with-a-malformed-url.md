@@ -1,5 +1,7 @@
 # An index ran on with a malformed URL
 
+> Area: index.
+
 **Found by** an independent test of upgrades.
 
 **How it showed.** With an archive that lacked its `https://`, the index started, stored nothing, and tried for ever. So it did with a `database` that was no SQLite file.

@@ -1,5 +1,7 @@
 # An index with a malformed setting exited with 1
 
+> Area: answers.
+
 **Found by** an independent test of the operator's tools (`operator/index-settings-exit-with-1`).
 
 **How it showed.** With a malformed `database` or `share`, the unit started the index again every second, for ever. The runbook promises status 78, which stops that.

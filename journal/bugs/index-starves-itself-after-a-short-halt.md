@@ -1,5 +1,7 @@
 # After a short halt, an index used up its own token and stayed stale
 
+> Area: index.
+
 **Found by** an independent test of the clients: `clients/index-starves-itself-after-a-short-halt`.
 
 **How it showed.** With the runbook's rate of 60, a halt of 3 s left an index stale for 10 to over 40 s beside two current nodes, which answered `rate_limited`.

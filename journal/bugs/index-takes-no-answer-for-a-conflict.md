@@ -1,5 +1,7 @@
 # An index took a missing answer for a fork, for good
 
+> Area: index.
+
 **Found by** an independent test of [an earlier fix](tills-that-resume-together-get-a-false-conflict.md): `clients/index-takes-no-answer-for-a-conflict`.
 
 **How it showed.** After a forced restart that undid nothing, an index came back at a read node from a snapshot, which had no upstream for 4 s. Long afterwards it still answered `conflict`.

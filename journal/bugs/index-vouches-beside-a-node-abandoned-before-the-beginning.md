@@ -1,5 +1,7 @@
 # An index vouched for undone payments beside a node that had the restart, but not its beginning
 
+> Area: index.
+
 **Found by** an independent test of [an earlier fix](lying-node-gives-a-client-a-held-back-restart.md), which had caused it: `epochs/index-vouches-beside-a-node-abandoned-before-the-beginning`.
 
 **How it showed.** A read node on a fork's losing side was given the forced restart, and its seed was shut down for good. The index beside it listed an undone payment as final, and sent a webhook for it.

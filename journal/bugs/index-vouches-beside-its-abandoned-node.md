@@ -1,5 +1,7 @@
 # An index beside an abandoned node vouched for undone payments
 
+> Area: index.
+
 **Found by** an independent test of the clients: `clients/index-vouches-beside-its-abandoned-node`.
 
 **How it showed.** A forced restart undid a sale. The index's only node said that it was abandoned, and showed the restart's proof. The index went on calling the sale final, and sent its webhook.

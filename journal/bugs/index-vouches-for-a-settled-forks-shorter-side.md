@@ -1,5 +1,7 @@
 # An index on the shorter side of a settled fork listed undone payments
 
+> Area: index.
+
 **Found by** an independent test of [an earlier fix](index-vouches-beside-its-abandoned-node.md): `epochs/index-vouches-for-a-settled-forks-shorter-side`.
 
 **How it showed.** The index's only node was on a fork's losing side, at seq 40. A forced restart chose the other, at 120. The node reported that, and the index went on listing an undone payment as final.

@@ -1,5 +1,7 @@
 # An `Index` with two keys read only the first one's holds
 
+> Area: clients.
+
 **Found by** an independent test of the SDK.
 
 **How it showed.** `hold` and `refunds` were `forbidden` for the second key's account.

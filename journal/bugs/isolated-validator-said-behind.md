@@ -1,5 +1,7 @@
 # A test of separate hosts failed now and then, although the node was right
 
+> Area: answers.
+
 **Found by** CI: `TestSeparateHostsAgreeOnTheirFaultsAndMakeOneCheckedReport` failed with "the isolated validator refused nothing: map[behind:5]".
 
 **How it showed.** The test kills the proposer for a second, and isolates validator 2 at 4 s. It then expected a `cut_off` refusal from anybody.

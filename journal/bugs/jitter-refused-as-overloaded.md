@@ -1,5 +1,7 @@
 # Jitter made lanes refuse payments on idle links
 
+> Area: load.
+
 **Found by** an independent check of clients' histories: `history/jitter-refused-as-overloaded`.
 
 **How it showed.** On links without any limit, whose delay varied from 10 to 80 ms, five validators refused 774 of 36,499 sends as `overloaded`.

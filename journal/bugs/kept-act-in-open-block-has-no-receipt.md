@@ -1,5 +1,7 @@
 # An ended node had no receipt for a kept act in its last, open block
 
+> Area: answers.
+
 **Found by** an independent test of recovery.
 
 **How it showed.** An issuer could never learn whether its last issue had been kept.

@@ -1,5 +1,7 @@
 # A successor called a kept change of operators lost
 
+> Area: answers.
+
 **Found by** an independent test of recovery.
 
 **How it showed.** `act submit` exited with 4 for the very act that had appointed the successor's operators.

@@ -1,5 +1,7 @@
 # Removed validators ran on beside a kept one that had loaded a snapshot
 
+> Area: finality.
+
 **Found by** an independent test of [an earlier fix](shorter-side-runs-on-beside-a-restart-with-its-epoch.md), which was incomplete: `epochs/kept-validator-from-a-snapshot-stops-nobody`.
 
 **How it showed.** A forced restart ran on an earlier build. One kept validator got a new disk, and loaded a snapshot. The removed side, which was the shorter and had an epoch of the same number, reached only that one, and made the same money final a second time.

@@ -1,5 +1,7 @@
 # `key retire` destroyed a key that a handover still needed
 
+> Area: halts.
+
 **Found by** an independent test of seals.
 
 **How it showed.** In epoch 16, a validator with a new disk retired its old key, and sealing never resumed.

@@ -1,5 +1,7 @@
 # `key list` hung in a halt
 
+> Area: answers.
+
 **Found by** a review of the commands.
 
 **How it showed.** With all validators paused, `kestrel key list` was still silent after 80 s. The other reading commands that we tried all ended, most of them within 31 s.

@@ -1,5 +1,7 @@
 # A key that is lost during a restart ends the chain
 
+> Area: halts.
+
 **Found by** an independent test of the fixes to sealing and recovery.
 
 **How it showed.** A restart kept four validators of five. One was lost with its key before the first block. Both `resume` and a second restart were refused. No payment was lost.

@@ -1,5 +1,7 @@
 # A key outlived the stolen key that had added it
 
+> Area: ledger.
+
 **Found by** a review of the rules for version 4. It was a known issue.
 
 **How it showed.** A thief used a stolen key with `manage` to authorize another. The owner revoked the stolen key, and the other paid on. So did a mandate, and a guardian kept its say.

@@ -1,5 +1,7 @@
 # A kill during a start's first sync made a current disk unproven
 
+> Area: halts.
+
 **Found by** an independent test of the disks: `disks/kill-in-first-sync-loses-proof`.
 
 **How it showed.** A validator that a bare majority needed was killed while it started. Every later start said that it could not show its disk to be current, and the chain waited.

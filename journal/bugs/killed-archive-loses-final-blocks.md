@@ -1,5 +1,7 @@
 # An archive that was killed lost blocks which it had called final
 
+> Area: storage.
+
 **Found by** reading the code for [another bug](archive-lacks-its-last-second.md). `operator/killed-archive-loses-final-blocks` showed it in three runs of four.
 
 **How it showed.** An archive had called block 10 final, and after a kill its folder ended with block 5. If the validators' disks are lost in the same event, those payments are undone.

@@ -1,5 +1,7 @@
 # A chain that resumes from an archive lacks the signed payments of its last moments
 
+> Area: storage.
+
 **Still open.** Every receipt and balance that the archive had is kept.
 
 **Found by** an independent test of resuming from an archive: `operator/known-archive-lacks-its-last-round-trip`.
@@ -21,3 +23,5 @@ On a virtual clock, with a round trip of 300 ms, one payment in each partial blo
 **Cost.** A new kind of request, which 0.2.0 refuses; the archive then asks as before. A validator holds up to 64 of them open, for 2 s at most. Once in ten seconds for each seed that is late, the archive waits up to 500 ms in vain and fetches a few partial blocks twice. An archive with a near seed sends none.
 
 **Test.** `TestAFarArchiveHasTheSignedPaymentsOfAllThatItHasLocked` in `internal/node/reader`. `TestKnownIssueAnArchiveLocksBlocksBeforeItHasTheirSignedPayments` there shows what is left.
+
+**What was open at commit 55fcbc4c.** Under load, or from a busy seed, an archive can get signed payments after it has locked their receipts. If it is the last copy, the newest are lost. Their receipts and the balances are kept. Shown by `TestKnownIssueAnArchiveLocksBlocksBeforeItHasTheirSignedPayments`.

@@ -1,5 +1,7 @@
 # A bad sector in the database stops a node again and again
 
+> Area: storage.
+
 **Since fixed,** by [asking who needs the data](../giving-up-a-copy.md). What follows is the first attempt.
 
 **Found by** an independent test of damaged disks: `operator/known-bad-sector-in-a-table`.

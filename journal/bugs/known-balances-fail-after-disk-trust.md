@@ -1,5 +1,7 @@
 # After `disk trust` from backups, running clients get no balance until the chain is as long as before
 
+> Area: clients.
+
 This is [a known issue](../../docs/known-issues.md#clients). `clients/known-balances-fail-after-disk-trust` shows it.
 
 **Found by** an independent test of the clients.

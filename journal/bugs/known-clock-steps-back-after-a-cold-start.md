@@ -1,5 +1,7 @@
 # Chain time stepped back after a cold start
 
+> Area: finality.
+
 **Found by** the simulator, in one of 600 fresh seeds of `storm-changes`, and three of 1,500 of `storm-growth-clocks`.
 
 **How it showed.** The leader of a cold start began its clock, was cut off, and locked nothing. The other two wall clocks jumped ahead by 1.4 s, and those validators began the chain at that time.

@@ -1,5 +1,7 @@
 # After a long halt, validators with slow clocks and the survivor waited for each other
 
+> Area: halts.
+
 **Found by** the project's own reviews, and shown on real processes by `epochs/known-clocks-behind-after-halt`.
 
 **How it showed.** Two validators of three returned after a halt of more than `max-clock-jump`, with clocks that were an hour behind. All were in touch, and nothing became final.

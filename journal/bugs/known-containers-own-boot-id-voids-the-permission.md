@@ -1,5 +1,7 @@
 # A container with a boot id of its own voids the permission for the first start
 
+> Area: halts.
+
 **Open:** see [the known issues](../../docs/known-issues.md#halts).
 
 **Found by** a review of [the permission's stamp](simulator-restores-the-first-start-permission.md), and shown by `epochs/known-containers-own-boot-id-voids-the-permission`, which mounts another boot id as such an engine would. We have not run an engine.

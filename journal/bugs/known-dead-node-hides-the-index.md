@@ -1,5 +1,7 @@
 # A dead node keeps a command from asking the index
 
+> Area: answers.
+
 **Found by** a review of the commands.
 
 **How it shows.** One node has pruned a purchase, and another is down. `kestrel receipt` uses up its timeout and exits with 5, although its index has the payment. `pay` has the same code.

@@ -1,5 +1,7 @@
 # Eight addresses stopped everybody's large requests
 
+> Area: strangers.
+
 **Found by** a review of the limits on one address, which left it open: `clients/known-eight-addresses-stop-large-requests`.
 
 **How it showed.** Eight addresses each began 32 requests of over 16 KiB, and finished none. A ninth waited for as long as they kept that up.

@@ -1,5 +1,7 @@
 # An index's false conflict stayed if its list named a dead node
 
+> Area: index.
+
 **Found by** an independent test of [an earlier fix](index-takes-no-answer-for-a-conflict.md): `clients/known-false-conflict-stays-beside-a-dead-node`.
 
 **How it showed.** The index still answered `conflict` after its read node could show that the restart had kept its rows.

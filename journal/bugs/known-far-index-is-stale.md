@@ -1,5 +1,7 @@
 # An index 440 ms from its node called itself stale
 
+> Area: index.
+
 **Found by** a review of [an earlier fix](far-index-hides-provisional-payments.md), which left it open: `clients/known-far-index-is-stale`.
 
 **How it showed.** With a round trip of 440 ms and no fault, questions at the level `provisional` got `behind`.
@@ -14,3 +16,5 @@
 It really is over 500 ms behind, and must not show provisional payments. Only trusted clocks on both sides could tell the two apart.
 
 **Test.** `TestAnIndexFarFromItsNodeStaysCurrent` in internal/index, at 470 ms.
+
+**What was open at commit 55fcbc4c.** An index whose round trip to its nodes is 480 ms or more calls itself stale, and refuses questions at `provisional`. Shown by `TestKnownIssueAnIndexHalfASecondAwayIsStaleAtProvisional`.

@@ -1,5 +1,7 @@
 # After a cut, a validator that the majority needed waited twice for nothing
 
+> Area: load.
+
 **Found by** an independent check of clients' histories: `history/known-flapping-one-way-cuts`.
 
 **How it showed.** Another two of five validators lost one direction every 2 s. Nothing was final for up to 1.9 s, although three were always connected.
@@ -22,3 +24,5 @@ Of 832 changes of the cuts, nine had left a gap of over 1.5 s, the longest of 1.
 
 **Test.** `TestARequestForHistoryThatIsLostAfterACutIsSoonRepeated` and `TestALaggardThatIsNeededGetsTheWholeTailWithoutAnotherFailover` in `internal/protocol/consensus`, with `TestALeaderThatNamesItselfFirstBringsItsVotersUpToDate`.
 `TestNoRoundGoesToARunnerUpThatCannotWin` is in `internal/protocol/election`.
+
+**What was open at commit 55fcbc4c.** One-way cuts keep changing, or a crash leaves a bare majority in an overload. Verdicts take up to 1.9 s. Shown by `flapping-cuts.json`.

@@ -1,5 +1,7 @@
 # A new fork below the settled seq halted nobody
 
+> Area: finality.
+
 **Found by** the project's own reviews, and shown on real processes by `epochs/known-fork-below-settled-seq`.
 
 **How it showed.** With `forks-settled-through = 5000`, a later fork at a lower seq left both sides running, with no evidence.

@@ -1,5 +1,7 @@
 # A fork went unnoticed on the side that had changed its validators
 
+> Area: finality.
+
 **Found by** the project's own reviews, and shown on real processes by `epochs/known-fork-unnoticed-after-change`.
 
 **How it showed.** One side of a fork replaced a key before the sides met. It stayed current and kept no evidence, while a final payment of the other side was gone.

@@ -1,5 +1,7 @@
 # Founders who were all prepared again ran a second chain
 
+> Area: finality.
+
 **Found by** a review of the first start, and shown by an independent test of the epochs: `epochs/known-founders-prepared-again`.
 
 **How it showed.** Both founders lost their disks while they were cut off, and `disk init` was run on both. They began a second chain with the same id.

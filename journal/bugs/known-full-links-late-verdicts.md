@@ -1,5 +1,7 @@
 # Verdicts are late when all uplinks shrink to 0.4 Mbit/s
 
+> Area: load.
+
 **Found by** an independent check of clients' records: `history/known-full-links-late-verdicts`. It is still open.
 
 **How it showed.** Of 730 accepted sends, 7 were dropped and 80 had late verdicts, the slowest after 2.0 s.

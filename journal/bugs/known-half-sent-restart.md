@@ -1,5 +1,7 @@
 # A restart that had reached one node undid the running chain when that node returned
 
+> Area: finality.
+
 **Found by** the project's own reviews, and shown on real processes by `epochs/known-half-sent-restart`.
 
 **How it showed.** Five validators stalled. A forced restart that kept two reached only one, which went down. The other three resumed, and finalized a payment. When the holder returned, the two began the restart, and the payment was gone.

@@ -1,5 +1,7 @@
 # A halt holds all webhooks, also retries that are due
 
+> Area: index.
+
 Part of this is still [a known issue](../../docs/known-issues.md#clients). `clients/known-halt-holds-webhooks` shows it.
 
 **Found by** a comparison of the documents with the promised times of retries.
@@ -27,3 +29,5 @@ It must act alike in both cases, and a false `final` can cost a shop its goods, 
 One current node is enough already, [even if it lacks the history](known-silence-and-gap-hold-webhooks.md). A shop that would rather take the risk can ask the index, which answers in a halt, and says `stale`.
 
 **Tests.** `TestNoSilenceHoldsBackASealedPayment`, `TestTheChainsEndHoldsBackEvenASealedPayment` and `TestKnownIssueAHaltHoldsTheWebhooksOfFinalPayments`.
+
+**What was open at commit 55fcbc4c.** From 5 s into a halt, an index holds the webhooks of payments that are final but not sealed, since a successor may have left them out. All are delivered afterwards. One that crashes in a halt answers only at `sealed` until that ends. Shown by `TestKnownIssueAHaltHoldsTheWebhooksOfFinalPayments`.

@@ -1,5 +1,7 @@
 # A very busy lane refuses although its link has room
 
+> Area: load.
+
 This entry records a fault's cause and its fix, and what is known of the other seeds that failed in a sweep of 100,000.
 
 **Found by** `kestrel sim --seeds 100000`, in which 33 seeds failed. Seeds 2144, 3333, 5499 and 9536 were traced, and 18 more fail with the same message.

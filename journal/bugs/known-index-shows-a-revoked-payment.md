@@ -1,5 +1,7 @@
 # The index showed a revoked payment as current for a second
 
+> Area: index.
+
 **Found by** an independent test that followed the leads in the clients (`leads-clients/known-index-shows-a-revoked-payment`).
 
 **How it showed.** The index's only node froze on the losing side of a split. For up to 1,018 ms after the chain had replaced a payment, the index showed it as provisional and not stale.

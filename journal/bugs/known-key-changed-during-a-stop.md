@@ -1,5 +1,7 @@
 # A key that was changed during a short stop halted the chain
 
+> Area: halts.
+
 **Found by** an independent test of the epochs, and shown by `epochs/known-key-changed-during-a-stop`.
 
 **How it showed.** One validator of three was stopped for a second, in which its key was changed. It started with the new key while another had crashed, and nothing was final after that.

@@ -1,5 +1,7 @@
 # Lanes went on accepting while the majority needed validators that were far behind
 
+> Area: load.
+
 This is only half of `history/known-laggards-needed`. The chain still stands until they have caught up, which is [a known issue](../../docs/known-issues.md#load).
 
 **Found by** an independent check of clients' histories.
@@ -13,3 +15,5 @@ This is only half of `history/known-laggards-needed`. The chain still stands unt
 **Cost.** Payments are refused that a very quick catch-up would have finalized in time.
 
 **Test.** `TestNothingIsAcceptedWhileTheMajorityNeedsValidatorsThatAreFarBehind` in `internal/protocol/consensus`.
+
+**What was open at commit 55fcbc4c.** A majority needs validators that are catching up. It stands still until they have: about 3 s after they had missed 20 s. Shown by `majority-needs-laggards.json`.

@@ -1,5 +1,7 @@
 # An index that was upgraded late lacked signers and reasons
 
+> Area: index.
+
 **Found by** an independent test of upgrades.
 
 **How it showed.** An index of 0.1.0 ran past the switch. After its upgrade it had no signer for an added key's payment, and no reason for an `already_paid`.

@@ -1,5 +1,7 @@
 # A witness that has restarted believes a late status of an ended process
 
+> Area: finality.
+
 **Found by** the simulator, as seed 9300103 of `storm-seals` at 64c66e6e. The seed has since come to tell another story, and passes.
 
 **How it showed.** Of five validators one was dead and one empty. A third restarted on a sound disk, and was told that another machine had replaced it. The chain waited for the dead one.

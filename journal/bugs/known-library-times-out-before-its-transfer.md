@@ -1,5 +1,7 @@
 # An Ethereum library times out, and its transfer then executes
 
+> Area: answers.
+
 This is [a known issue](../../docs/known-issues.md#clients).
 
 **Found by** independent tests of the clients.
@@ -17,3 +19,5 @@ This is [a known issue](../../docs/known-issues.md#clients).
 **Cost.** None: the manual names the settings.
 
 **Test.** `TestKnownIssueATransferOutlastsALibrarysPatience`.
+
+**What was open at commit 55fcbc4c.** By default, web3.js times out after 5 s of blocks, and ethers 5 after two minutes of a halt, although the transfer may yet execute. Shown by `TestKnownIssueATransferOutlastsALibrarysPatience`.

@@ -1,5 +1,7 @@
 # Snapshots of running validators resumed the chain past a read node
 
+> Area: finality.
+
 **Found by** an independent test of the epochs: `epochs/known-live-snapshots-resume-chain-past-a-read-node`.
 
 **How it showed.** Three disks of four were lost, and replaced with snapshots from the validators' last runs. The chain went on at once, without a final payment that a read node held, and halted on the fork.

@@ -1,5 +1,7 @@
 # Lanes refuse with room to spare when all delays grow by 100 ms
 
+> Area: load.
+
 **Found by** an independent check of clients' records: `history/known-longer-route-refuses`. It was [eased later](../mending-the-brakes.md).
 
 **How it showed.** 320 of 1,950 sends were refused as `overloaded`.

@@ -1,5 +1,7 @@
 # A majority with sound disks waits after a reboot or a long stop
 
+> Area: halts.
+
 **Still open,** because no cure is safe. For each case there are two histories that the validators cannot tell apart, and in the second going on undoes a final payment.
 
 **Found by** the project's own reviews, and shown on real processes by `history/known-most-hosts-rebooted` and `epochs/known-majority-waits-after-stop`.

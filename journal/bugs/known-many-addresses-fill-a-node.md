@@ -1,5 +1,7 @@
 # Many addresses with a few connections each fill a node
 
+> Area: strangers.
+
 **Still open for addresses in many subnets.**
 
 **Found by** a review of the limits on connections.
@@ -15,3 +17,5 @@
 **What remains.** 1,250 subnets can still fill a node. Sparing nobody would let newcomers in, but would also let those subnets cut off the tills that are already connected.
 
 **Test.** `TestOneSubnetsAddressesCannotFillAServer`. `TestKnownIssueManyAddressesWithAFewConnectionsEachFillANode` is expected to fail.
+
+**What was open at commit 55fcbc4c.** Addresses in over a thousand subnets, with a few connections each, can fill a node. Shown by `TestKnownIssueManyAddressesWithAFewConnectionsEachFillANode`.

@@ -1,5 +1,7 @@
 # A move to another host and back within 15 s proved an old disk
 
+> Area: finality.
+
 **Found by** a review of rejoining, and shown by an independent test of the epochs: `epochs/known-moved-and-back`.
 
 **How it showed.** A validator ran elsewhere for a few seconds, without `disk retire`. Back on its first host, it resumed the chain with a peer that was behind, and a final payment was undone.

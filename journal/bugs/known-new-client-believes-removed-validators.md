@@ -1,5 +1,7 @@
 # A new client believed removed validators
 
+> Area: clients.
+
 **Found by** a review of [an earlier fix](waiting-client-ignores-a-restart.md), which left it open: `clients/known-new-client-believes-removed-validators`.
 
 **How it showed.** A forced restart removed validators that ran on unaware. `kestrel receipt` listed one of those first, and the restarted one second. It called a payment final that the chosen chain never had.

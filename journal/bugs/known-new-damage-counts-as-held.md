@@ -1,5 +1,7 @@
 # A removal relied on a holder whose damage had not been read yet
 
+> Area: storage.
+
 **Found by** an independent test of [the scrub](unread-damage-goes-unseen.md): `operator/known-new-damage-counts-as-held`.
 
 **How it showed.** The same signed payments were damaged under both validators that stayed. The only sound holder was removed before either had read that place again.

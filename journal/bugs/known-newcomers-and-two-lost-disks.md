@@ -1,5 +1,7 @@
 # Newcomers that had never voted counted as lost disks
 
+> Area: halts.
+
 **Found by** the project's own reviews, and shown on real processes by `epochs/known-newcomers-and-two-lost-disks`.
 
 **How it showed.** Four validators became seven, and two lost their disks before the newcomers had voted. All seven were in touch, and waited for their operators.

@@ -1,5 +1,7 @@
 # A mistaken restart could not be taken back if the abandoned branch had changed its validators
 
+> Area: finality.
+
 **Found by** the project's own reviews, and shown on real processes by `epochs/known-no-way-back` and `epochs/abandoned-record-cannot-be-read-again`.
 
 **How it showed.** Three of five validators held a final payment, and the draft of a restart from their branch found no base. After two such changes the nodes did not even start again.

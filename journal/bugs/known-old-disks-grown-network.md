@@ -1,5 +1,7 @@
 # Two lost disks of seven let the founders carry on an old epoch
 
+> Area: finality.
+
 **Found by** a review of the epochs, and shown by an independent test of them: `epochs/known-old-disks-grown-network`.
 
 **How it showed.** One founder was on a backup, one on an empty disk, and the third had been cut off since epoch 0. They resumed that epoch, while the other four ran epoch 4.

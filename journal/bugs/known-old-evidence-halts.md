@@ -1,5 +1,7 @@
 # The evidence of a settled fork halted a new read node
 
+> Area: finality.
+
 **Found by** the project's own reviews, and shown on real processes by `epochs/known-old-evidence-halts`.
 
 **How it showed.** A read node that was set up after the settlement, without the setting, halted for good when somebody showed it the old evidence.

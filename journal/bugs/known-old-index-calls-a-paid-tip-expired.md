@@ -1,5 +1,7 @@
 # An old index called a paid tip expired
 
+> Area: index.
+
 **Found by** an independent test of upgrades.
 
 **How it showed.** An index of 0.1.0 for one account began in a chain's first minute. It stored a tip without its terms, and called the request expired even once it was upgraded.

@@ -1,5 +1,7 @@
 # The old paysRequest denied a second attempt
 
+> Area: clients.
+
 **Found by** an independent test of upgrades.
 
 **How it showed.** A shop on the SDK of 0.1.0 followed its account, and took a request's payment for another.

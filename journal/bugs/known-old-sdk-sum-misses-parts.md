@@ -1,5 +1,7 @@
 # A sum in the old SDK misses a split's other parts
 
+> Area: clients.
+
 **Found by** an independent test of upgrades.
 
 **How it shows.** An account pays 100.00 with a part of 30.00. The SDK of 0.1.0 adds up 70.00 from an index.

@@ -1,5 +1,7 @@
 # An old till was stopped by chance after the switch
 
+> Area: clients.
+
 **Found by** an independent test of upgrades.
 
 **How it showed.** A till of 0.1.0 that waited across the switch was told that it is too old, although the manual promised that it keeps working.

@@ -1,5 +1,7 @@
 # An old till was stopped by another till's request
 
+> Area: clients.
+
 **Found by** an independent test of upgrades.
 
 **How it showed.** A till of 0.1.0 whose request had only expired was told that it is too old, although the manual promised that it keeps working.

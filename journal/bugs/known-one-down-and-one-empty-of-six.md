@@ -1,5 +1,7 @@
 # Six validators wait although only one is down
 
+> Area: halts.
+
 This is [a known issue](../../docs/known-issues.md#halts), and part of the cost of [an earlier fix](moved-disk-is-a-witness.md). `epochs/known-one-down-and-one-empty-of-six` shows it.
 
 **Found by** an independent test of that fix.

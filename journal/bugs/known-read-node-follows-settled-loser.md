@@ -1,5 +1,7 @@
 # A new read node stayed on the losing side of a settled fork
 
+> Area: finality.
+
 **Found by** an independent test of [an earlier fix](empty-disk-follows-settled-forks-loser.md): `epochs/known-read-node-follows-settled-loser`. `epochs/read-node-follows-settled-loser-of-another-epoch` shows it with the setting.
 
 **How it showed.** Somebody ran the losing folder, and a new read node reached that first. It stayed stale until it was emptied.

@@ -1,5 +1,7 @@
 # An id that was shown paid came back with another amount
 
+> Area: clients.
+
 **Found by** an independent test of the clients: `leads-clients/known-refund-id-changes-its-amount`.
 
 **How it showed.** A payer labelled a payment of 100.00 as a refund. `Await` showed it as provisional, it was revoked, and `Await` then showed the same id as locked for 0.000001.

@@ -1,5 +1,7 @@
 # A key that could only refund paid anybody any amount
 
+> Area: ledger.
+
 **Found by** an independent test of the clients, from a known issue.
 
 **How it showed.** The key paid 900 to a stranger, and named somebody else's payment of 5.

@@ -1,5 +1,7 @@
 # A refund built by hand exceeded its payment
 
+> Area: ledger.
+
 **Found by** an independent test of the clients, from a known issue.
 
 **How it showed.** After a refund in full, the SDK's `pay` paid a purchase that named the same payment.

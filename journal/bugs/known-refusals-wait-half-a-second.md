@@ -1,5 +1,7 @@
 # The first refusals of an overload wait half a second
 
+> Area: load.
+
 This is [a known issue](../../docs/known-issues.md#load). `history/known-refusals-wait-half-a-second` shows it.
 
 **Found by** an independent check of clients' histories.

@@ -1,5 +1,7 @@
 # A removed founder refills the emptied others with a second chain
 
+> Area: halts.
+
 **Partly open:** see [the known issues](../../docs/known-issues.md#halts).
 
 **Found by** [the simulator](../simulating-forks.md), in seed 21788 of `storm-restarts`. `epochs/known-removed-founder-refills-the-others` shows it on real processes.

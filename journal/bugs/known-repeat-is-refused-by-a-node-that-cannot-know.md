@@ -1,5 +1,7 @@
 # Bytes that one node refuses can execute through another
 
+> Area: answers.
+
 This has [since been mended](../cannot-know-is-not-no.md).
 
 **Found by** a comparison of the documents with the earlier promise that a refused send never takes effect.

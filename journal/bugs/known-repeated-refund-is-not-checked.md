@@ -1,5 +1,7 @@
 # A repeated refund was the index's word, and a balance could leave it out
 
+> Area: index.
+
 **Found by** an independent test of the clients: `leads-clients/known-repeated-refund-is-not-checked` and `leads-clients/balance-misses-a-repeated-refund`.
 
 **How it showed.** A repeat returned no proof, and an altered row passed for a refund that was never made. A balance that was read just afterwards did not reflect the receipt.

@@ -1,5 +1,7 @@
 # A validator that restarts while it hears no majority cannot rejoin, even if the chain needs it
 
+> Area: halts.
+
 This is [a known issue](../../docs/known-issues.md#halts).
 
 **Found by** an independent test of the core: `history/known-restart-beside-a-cut-link`.

@@ -1,5 +1,7 @@
 # One lost disk stranded a restart
 
+> Area: halts.
+
 **Found by** the simulator, in one of 3,200 fresh seeds of `storm-restart-seats`.
 
 **How it showed.** The restart's base was an unlocked partial block that only its proposer held. All consented, that validator went back to an old disk, and the restart was sent. Nothing was ever locked again, and no validator said why.

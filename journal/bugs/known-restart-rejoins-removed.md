@@ -1,5 +1,7 @@
 # After a restart, a kept validator with an empty disk carried on the old chain with the removed ones
 
+> Area: finality.
+
 **Found by** the project's own reviews, and shown on real processes by `epochs/known-restart-rejoins-removed`.
 
 **How it showed.** A restart removed two of four validators that were cut off. A kept one lost its disk and could reach only them. The three ran the old epoch, and the same money was final on both chains.

@@ -1,5 +1,7 @@
 # The validators that a restart had removed ran on, and the two sides never met
 
+> Area: finality.
+
 **Found by** the project's own reviews, and shown on real processes by `epochs/known-restart-sides-never-meet`.
 
 **How it showed.** The kept side moved to new hosts. After the network had healed both sides stayed current, and the same money was final on both.

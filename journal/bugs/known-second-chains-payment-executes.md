@@ -1,5 +1,7 @@
 # A second chain's payment executed in the first
 
+> Area: finality.
+
 **Found by** the simulator, in one of 1,100 fresh seeds of `storm-founders`.
 
 **How it showed.** Rebuilt founders began a second chain on a mistaken `--first`. One was then emptied, and found the true chain. Another still sent it a sub-block, which it passed on to the true chain's proposer.

@@ -1,5 +1,7 @@
 # Two sides of a fork that had removed each other both ran on
 
+> Area: finality.
+
 **Found by** an independent test of [an earlier fix](fork-unnoticed-after-changes-on-both-sides.md): `epochs/known-sides-that-removed-each-other`.
 
 **How it showed.** After the network had healed, both sides stayed current and logged nothing. The same money was final on both.

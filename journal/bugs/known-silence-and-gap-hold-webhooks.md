@@ -1,5 +1,7 @@
 # After a silence and a gap, one dead node held the pending webhooks
 
+> Area: index.
+
 **Found by** an independent test of the index: `clients/known-silence-and-gap-hold-webhooks`.
 
 **How it showed.** Both of an index's nodes died, and one returned from a snapshot, so the index had a gap. The webhook of an earlier, final payment was not retried while the other stayed dead. 7ed8af3f sent it.
@@ -15,3 +17,5 @@ The client passes it on if the node is current, all others have been tried, and 
 **What remains.** If nobody in reach has the hashes, or the node is of an earlier build, the webhooks of [unsealed](known-halt-holds-webhooks.md) payments still wait for the dead node. That is [a known issue](../../docs/known-issues.md#clients).
 
 **Test.** `TestAGapBesideADeadNodeHoldsWebhooksOnlyUntilACurrentNodeShowsThatItHasKeptTheRows`, in `internal/index`.
+
+**What was open at commit 55fcbc4c.** An index with a gap in its history can hold those too while one of its nodes is out of reach. Name an archive with `--archive`. Shown by `TestKnownIssueAGapBesideADeadNodeHoldsWebhooks`.

@@ -1,5 +1,7 @@
 # Verdicts are late while a validator rejoins on slow disks
 
+> Area: load.
+
 **Found by** an independent check of clients' records: `history/known-slow-disks-late-verdicts`. It is still open.
 
 **How it showed.** With syncs of 350 ms, 368 of 2,336 verdicts were late, the slowest after 2.0 s.
@@ -11,3 +13,5 @@ With simulated syncs of 400 ms, that takes the slowest verdict from 1.4 to 1.65 
 A cure would also have to put off the first handover until all that was accepted is final. Every restart would then close all lanes for seconds, and one validator that keeps restarting would close them for good.
 
 **Test.** `TestKnownIssueARejoinOnSlowDisksMakesVerdictsLate` in internal/protocol/consensus is expected to fail.
+
+**What was open at commit 55fcbc4c.** Every disk's syncs take 350 ms. Lanes close for seconds, and refuse from a seventh to two thirds of the sends on a busy machine. Verdicts take up to 2.6 s, and up to 3.3 s while a validator rejoins, when some accepted payments can be dropped. Shown by `TestKnownIssueARejoinOnSlowDisksMakesVerdictsLate`.

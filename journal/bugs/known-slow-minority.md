@@ -1,5 +1,7 @@
 # A slow minority made the healthy majority refuse payments
 
+> Area: load.
+
 **Found by** [an independent check of growing networks](../checking-growth.md): `history/known-slow-minority`.
 
 **How it showed.** With syncs of a second on three of seven validators, the other four refused 3,216 sends as `overloaded`, and accepted 2,182.

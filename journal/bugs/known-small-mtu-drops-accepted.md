@@ -1,5 +1,7 @@
 # Payments are dropped when links begin to lose packets of over 1,000 bytes
 
+> Area: load.
+
 **Found by** an independent check of clients' records: `history/known-small-mtu-drops-accepted`. It is still open.
 
 **How it showed.** 162 of 1,119 accepted sends were dropped. [Dialling again with small segments](mtu-black-hole-for-both-drops-accepted.md) has since ended the stall after about 1.5 s.

@@ -1,5 +1,7 @@
 # A stranger behind a proxy was sent a read node's token
 
+> Area: strangers.
+
 **Found by** an independent test that followed up the threat model: `leads-clients/known-stranger-gets-a-read-nodes-token`.
 
 **How it showed.** Strangers filled a validator's places through a proxy, and advertised a port of their own. A new read node was referred there, and showed its token, which opened the validator's closed API.

@@ -1,5 +1,7 @@
 # Many addresses crowd out a proxy that has no token
 
+> Area: strangers.
+
 **Still open for a proxy at a public address.**
 
 **Found by** an independent test of the limits on connections: `clients/known-strangers-crowd-out-a-proxy`.
@@ -16,3 +18,5 @@
 By default it also holds every private address. `relay-to` is about followers too, and nothing else names addresses. A token is the way to name a proxy: its requests and WebSockets are then never closed to make room.
 
 **Test.** `TestAProxyInsideIsSureOfHalfWheneverItComes`. `TestKnownIssueStrangersCrowdOutAProxyWithoutAToken` is expected to fail.
+
+**What was open at commit 55fcbc4c.** A full node shares its connections equally among addresses, so strangers can crowd out a proxy that calls from a public address. Give the proxy a private one, or a token. Shown by `TestKnownIssueStrangersCrowdOutAProxyWithoutAToken`.

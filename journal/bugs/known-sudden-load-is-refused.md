@@ -1,5 +1,7 @@
 # A lane refused a burst while its window was still opening
 
+> Area: load.
+
 This is only part of `history/known-sudden-load-is-refused`, which is still [a known issue](../../docs/known-issues.md#load).
 
 The longer hold has since been [undone](forwarded-burst-ends-as-outcome-unknown.md), and its test is expected to fail. Held payments still count as demand.

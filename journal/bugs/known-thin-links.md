@@ -1,5 +1,7 @@
 # Links that shrink still drop accepted payments
 
+> Area: load.
+
 This is [a known issue](../../docs/known-issues.md#load). This entry records a fix that made it rarer and smaller. [A later one](statuses-flood-thin-links.md) went further.
 
 **Found by** an independent check of clients' histories: `history/known-thin-links`.

@@ -1,5 +1,7 @@
 # A node that has just loaded a snapshot calls a final transfer unknown
 
+> Area: answers.
+
 This has [since been mended](../cannot-know-is-not-no.md).
 
 **Found by** that script, in a run of all scripts on a busy machine: one of 22,199 answers and events.

@@ -1,5 +1,7 @@
 # Two addresses that read nothing stopped everybody's batches
 
+> Area: strangers.
+
 **Found by** a review of [an earlier fix](unread-answers-stop-others-batches.md), which left it open: `clients/known-two-addresses-fill-the-answer-budget`.
 
 **How it showed.** Two addresses asked for blocks on 80 WebSockets, and read none. A third had its batches of 50 payments refused.

@@ -1,5 +1,7 @@
 # Two addresses held every connection
 
+> Area: strangers.
+
 **Found by** a review of the limits on one address, which left it open: `clients/known-two-addresses-hold-every-connection`.
 
 **How it showed.** Two addresses opened WebSockets until they were refused. A third could not connect to pay.

@@ -1,5 +1,7 @@
 # Two submissions of one act both claimed to have made it take effect
 
+> Area: answers.
+
 **Found by** the runbook's test, and shown by a test that followed the leads in the clients: `leads-clients/known-two-submits-both-took-effect`.
 
 **How it showed.** Two workers submitted one signed issue at once. The money moved once, but both were told `"repeat": false`, so a program could book it twice.

@@ -1,5 +1,7 @@
 # An upstream can invent a refusal
 
+> Area: strangers.
+
 **Still open.**
 
 **Found by** a review of the threat model.
@@ -16,3 +18,5 @@ And a signed refusal would bind nobody: the upstream can get a true one during a
 So [the API](../../docs/api.md) says that a refusal does not mean "not paid".
 
 **Test.** `TestKnownIssueAnUpstreamCanInventARefusal`.
+
+**What was open at commit 55fcbc4c.** A hostile upstream can lose a forwarded payment, or invent its refusal. Shown by `TestKnownIssueAnUpstreamCanInventARefusal`.

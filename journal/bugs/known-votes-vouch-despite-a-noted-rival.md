@@ -1,5 +1,7 @@
 # A validator's votes vouch for a new host, although it has noted a rival
 
+> Area: finality.
+
 **Found by** reading the rules of the note, while fixing [another bug](note-vouches-for-any-key.md). It has been shown only in a staged test.
 
 **How it showed.** Of four validators, a liar and two honest ones seal one side of a fork. Both honest ones lose their disks and join the other side, and one has lost its note too. That one signs there, with the liar and the fourth. The manual said that both had to lose their notes.

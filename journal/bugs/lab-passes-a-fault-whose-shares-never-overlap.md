@@ -1,5 +1,7 @@
 # A run on separate hosts passed although its fault was never whole
 
+> Area: tests.
+
 **Found by** an independent test of [an earlier fix](late-fault-passes.md): `operator/lab-passes-a-fault-whose-shares-never-overlap`.
 
 **How it showed.** One host stood still for 4 s across an isolation of 2 s, and did its share after the others had undone theirs. With `--shared-machine` the run passed.

@@ -1,5 +1,7 @@
 # A validator with a folder from before a settled fork took the losing side from a read node
 
+> Area: finality.
+
 **Found by** an independent test of [a fix](no-handback-below-the-settled-seq.md), before any release: `epochs/laggard-takes-the-losing-side-from-a-read-node`.
 
 **How it showed.** A majority was in touch before the chosen side's validator had started. The rejected side then ran as the chain.

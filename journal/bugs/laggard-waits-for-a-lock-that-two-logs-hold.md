@@ -1,5 +1,7 @@
 # After a loss of power, a laggard waited for a lock whose block the others held
 
+> Area: halts.
+
 **Found by** an independent test of [the fix that caused it](known-live-snapshots-resume-chain-past-a-read-node.md): `epochs/laggard-waits-for-a-lock-that-two-logs-hold`.
 
 **How it showed.** Four validators lost power, and three came back, of which one had been lagging. A read node showed them the last lock, which none had saved, and went down. The chain stood still, although two logs held that block.

@@ -1,5 +1,7 @@
 # A laggard waited up to 30 s for an answer that was not on its way
 
+> Area: halts.
+
 **Found by** [the simulator](../simulating-forks.md), in seed 1697 of `storm-half-sent-faults` at the time. It has no script.
 
 **How it showed.** A validator that had been stopped for 14 s took as long again to catch up. One answer had been lost without the end of a connection.

@@ -1,5 +1,7 @@
 # A laggard waited for a source whose TCP alone was blocked
 
+> Area: halts.
+
 **Found by** an independent check of clients' histories, as a lead. It has no script: only the tests below have shown it.
 
 **How it showed.** A validator that had been behind for 20 s went on waiting for a source that could no longer send it history, although others could.

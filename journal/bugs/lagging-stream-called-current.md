@@ -1,5 +1,7 @@
 # A stream that ran 20 s behind its node was not marked stale
 
+> Area: answers.
+
 **Found by** an independent test of read nodes: `readers/lagging-stream-called-current`.
 
 **How it showed.** After a pause, a node with 20,000 subscriptions was current in 0.4 s, and for 14 s more sent old events without `stale`. New subscriptions heard nothing meanwhile.

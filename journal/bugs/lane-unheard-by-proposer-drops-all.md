@@ -1,5 +1,7 @@
 # A lane that the proposer did not hear accepted every payment, and all were dropped
 
+> Area: load.
+
 **Found by** an independent check of clients' histories: `history/lane-unheard-by-proposer-drops-all`.
 
 **How it showed.** A validator started again while its link to the proposer alone was down, and that proposer kept its turn. The lane refused nothing, and 1,243 of its 1,350 payments were dropped in 12 s.

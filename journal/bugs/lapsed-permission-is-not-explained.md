@@ -1,5 +1,7 @@
 # A founder did not say that its permission had lapsed
 
+> Area: halts.
+
 **Found by** a review of [the permission's stamp](simulator-restores-the-first-start-permission.md).
 
 **How it showed.** A founder was prepared, and then rebooted or started over a day later. Its status and its repeated warning said only that it had no permission, and advised the `disk init` that its operator had already run.

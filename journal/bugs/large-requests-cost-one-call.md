@@ -1,5 +1,7 @@
 # A request of 1 MiB cost one call
 
+> Area: strangers.
+
 **Found by** a test of the fixes to the API: `input/large-requests-cost-one-call`.
 
 **How it showed.** One address within the public limits sent 190 requests a second with 100,000 names each, and the read node went stale.

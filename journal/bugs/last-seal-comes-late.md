@@ -1,5 +1,7 @@
 # A validator that returned as sealing paused got the last seal late
 
+> Area: halts.
+
 **Found by** an independent test of the core.
 
 **How it showed.** It showed an older seal for about 10 s, although it was current.

@@ -1,5 +1,7 @@
 # On separate hosts a run passed although its fault came after the load
 
+> Area: tests.
+
 **Found by** a second reader of [the fix for missed cues](hosts-miss-their-cue.md).
 
 **How it showed.** With a delay of 8 s planted before the cue, in a run of 7 s, the kill came after the load had ended. The run passed with 0 violations, where 866324bc fails it.

@@ -1,5 +1,7 @@
 # One validator's longer freeze dropped accepted payments
 
+> Area: load.
+
 **Found by** an independent test of recovery.
 
 **How it showed.** A validator was down during a cold start's freeze. Later changes of validators dropped 33 payments.

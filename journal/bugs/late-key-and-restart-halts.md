@@ -1,5 +1,7 @@
 # A late key still halted the chain if the validator was restarted for it
 
+> Area: halts.
+
 **Found by** an independent test of the epochs: `epochs/late-key-and-restart-halts`.
 
 **How it showed.** One validator of three had crashed. Another lacked its new key for half a second, and its operator stopped it, put the key in place and started it. Nothing was final after that.

@@ -1,5 +1,7 @@
 # A key that came a moment late cost a validator its proof, and one crash then halted the chain
 
+> Area: halts.
+
 **Found by** an independent test of the epochs: `epochs/late-key-then-crash-halts`.
 
 **How it showed.** One validator of three got its new key two seconds after the act, and another had crashed. The two that were left had never stopped, and finalized nothing.

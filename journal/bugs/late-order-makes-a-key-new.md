@@ -1,5 +1,7 @@
 # An order that was heard late made a key count as new
 
+> Area: finality.
+
 **Found by** a review of the rules for [new keys](readded-key-seals-a-second-side.md).
 
 **How it showed.** Only in a test. The validators were cut off for a marker's lifetime just after `resume`. A founder with an empty disk then took the order, and would have sealed without a note.

@@ -1,5 +1,7 @@
 # A late restart from an unlocked base undid the running chain
 
+> Area: finality.
+
 **Found by** an independent test of restarts, with `epochs/late-restart-from-unlocked-base-undoes-final`.
 
 **How it showed.** A forced restart reached one validator, which went down. The three that it removes resumed, and finalized a payment. When the holder returned the restart began, although all were in touch, and the payment was gone.

@@ -1,5 +1,7 @@
 # A restart that was held back abandoned the running chain's read nodes
 
+> Area: finality.
+
 **Found by** an independent test of restarts, with `epochs/late-restart-strands-read-nodes`.
 
 **How it showed.** The holder of a late restart returned and was held back, but gave the proof to a read node, which stopped for good. A client that asked the holder first could not pay.

@@ -1,5 +1,7 @@
 # A late restart that gave its holder a new key stopped the healthy majority
 
+> Area: finality.
+
 **Found by** an independent test of restarts, with `epochs/late-restart-with-new-key-stops-the-chain`.
 
 **How it showed.** The majority had gone on without a restart. Its holder returned, and called them with the key that the restart gave it. They stopped as abandoned, the holder then refused to begin, and nobody ran.

@@ -1,5 +1,7 @@
 # A late status from an ended process made a sound disk count as an old copy
 
+> Area: halts.
+
 **Found by** the simulator, in seed 3461 of `storm-growth`. It has no script.
 
 **How it showed.** A validator that had been killed for 5 ms was told that another machine may have run it. The bare majority that was left then never recovered.

@@ -1,5 +1,7 @@
 # A late time paid a link after its safe decline
 
+> Area: ledger.
+
 **Found by** an independent test of [the wait for earlier attempts](a-links-decline-took-23-seconds.md).
 
 **How it showed.** A node told a passkey's wallet a time 9 s late, and kept its attempt. The next call gave a safe decline. After a top-up, the kept attempt paid.

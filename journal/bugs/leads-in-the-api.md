@@ -1,5 +1,7 @@
 # Six smaller faults in what a node answers, found by reading
 
+> Area: answers.
+
 **Found by** independent tests of the ledger and of hostile input, as leads without scripts.
 
 **How it showed.** None was shown in full. `kestrel_act` said `not_found` with an `as_of` above the act itself. A node that had not caught up answered Ethereum's calls with a code of Kestrel's.

@@ -1,5 +1,7 @@
 # The ledger paid a part that a node had invented
 
+> Area: ledger.
+
 **Found by** an independent test of the clients.
 
 **How it showed.** A node added a part for itself to a hold's record. The shop signed that as the hold's due, and the node got 99.00 of 100.00.

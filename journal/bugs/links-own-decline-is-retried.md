@@ -1,5 +1,7 @@
 # A wallet took its own decline at a link for an earlier call's
 
+> Area: clients.
+
 **Found by** `TestADeclinedPayerTopsUpAndTriesAgain`, which failed in 15 runs of 30.
 
 **How it showed.** One call made a second attempt after its decline, so the till heard of one too many, and a passkey would be asked again. No answer was wrong.

@@ -1,5 +1,7 @@
 # A till's repeated capture was called denied at a private index
 
+> Area: clients.
+
 **Found by** an independent test of the clients.
 
 **How it showed.** A key with a list of payees captured a hold. Its repeat exited with 9, which says that the key may not sign. So did its refunds.

@@ -1,5 +1,7 @@
 # A refusal stated a private balance
 
+> Area: strangers.
+
 **Found by** an independent test of Ethereum's libraries.
 
 **How it showed.** A key that may not read its account sent a transfer of too much, and the refusal stated the exact balance.

@@ -1,5 +1,7 @@
 # A node said nothing when its log had been cut after a clean stop
 
+> Area: storage.
+
 **Found by** the sweep of damaged files: `operator/log-cut-after-a-clean-stop` shows it.
 
 **How it showed.** An archive started with fewer final blocks than it had stopped with, and removed the only file that showed it.

@@ -1,5 +1,7 @@
 # Logins went by a replaced certificate
 
+> Area: answers.
+
 **Found by** an independent test of the API, and by one of upgrades.
 
 **How it showed.** After a renewal, a node refused logins for its new name, and took those for the old certificate's names.

@@ -1,5 +1,7 @@
 # A longer route made lanes refuse even a light load
 
+> Area: load.
+
 **Found by** an independent test of [the fix for thin links](known-thin-links.md), which caused it: `history/longer-route-refuses-a-light-load`. No release had it.
 
 **How it showed.** Five validators got 100 payments a second, on links without a limit. When the delays between them grew from 10 to 110 ms, over 100 were refused as `overloaded`.

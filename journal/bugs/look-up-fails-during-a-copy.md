@@ -1,5 +1,7 @@
 # A look-up failed while its payment was being stored
 
+> Area: answers.
+
 **Found by** an independent reading of the index.
 
 **How it showed.** On PostgreSQL under load, asking for a payment by its id could give `unavailable` just before it appeared.

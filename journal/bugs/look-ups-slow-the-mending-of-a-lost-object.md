@@ -1,5 +1,7 @@
 # Look-ups slowed the mending of a lost object
 
+> Area: storage.
+
 **Found by** an independent test of storage.
 
 **How it showed.** Each look-up into a lost object delayed its mending by ten seconds.

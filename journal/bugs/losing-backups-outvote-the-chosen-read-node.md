@@ -1,5 +1,7 @@
 # Backups of a settled fork's losing side resumed the chain past a read node of the chosen side
 
+> Area: finality.
+
 **Found by** an independent test of the hand-back: `epochs/losing-backups-outvote-the-chosen-read-node`, and `epochs/losing-backups-of-a-later-epoch-ignore-the-chosen-read-node`.
 
 **How it showed.** Below the settled seq all disks were lost, and got backups that had been made on the losing side. After 6 s that side ran again without any order, and a final payment had changed its payee.

@@ -1,5 +1,7 @@
 # A hand-back took the losing side of a settled fork, and gave up the chosen side's read node
 
+> Area: finality.
+
 **Found by** an independent test of [a fix](no-handback-below-the-settled-seq.md), before any release: `epochs/losing-read-node-outruns-the-chosen-in-a-handback`.
 
 **How it showed.** All disks were lost but for a backup from before the fork. A forgotten read node of the losing side linked first, `disk trust` was obeyed, and a final payment changed its payee.

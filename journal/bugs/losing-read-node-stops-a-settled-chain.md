@@ -1,5 +1,7 @@
 # A read node of the losing side kept a settled chain from resuming
 
+> Area: halts.
+
 **Found by** an independent test of [the fix that caused it](known-live-snapshots-resume-chain-past-a-read-node.md): `epochs/losing-read-node-stops-a-settled-chain`.
 
 **How it showed.** A fork was settled for its shorter side, after a long stop. One read node of the other side had not been emptied, and the kept validators counted as empty until `disk trust`.

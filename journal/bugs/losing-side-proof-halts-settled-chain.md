@@ -1,5 +1,7 @@
 # The losing side's proof of an epoch stopped a settled chain
 
+> Area: finality.
+
 **Found by** an independent test of restarts and forks: `epochs/losing-side-proof-halts-settled-chain`.
 
 **How it showed.** After a fork was settled, a stranger started a node on the losing folder. Every validator took its epoch, and called its own chain abandoned.

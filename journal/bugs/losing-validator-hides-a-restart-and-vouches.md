@@ -1,5 +1,7 @@
 # A validator on a fork's losing side vouched for its chain while it held the restart
 
+> Area: clients.
+
 **Found by** a review of a test that [an earlier fix](half-sent-restart-stops-wallets-that-list-its-holder.md) had changed. Only that test has shown it, and it has no script.
 
 **How it showed.** A forced restart chose the longer side of a fork. A validator of the shorter side had the restart, but not yet a sign of its beginning. It gave a new client a final receipt that the restart undoes.

@@ -1,5 +1,7 @@
 # A majority stood still while its laggard waited for an answer that had been lost
 
+> Area: halts.
+
 **Found by** an independent test of the core under faults (`history/lost-answer-halts-catching-up`).
 
 **How it showed.** One validator of three fell behind while its links dropped large packets. Another died, and the links were mended. Nothing was final for 13 to 20 s more.

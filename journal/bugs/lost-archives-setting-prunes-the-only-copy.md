@@ -1,5 +1,7 @@
 # A validator that lost its `archives` setting pruned what no archive held
 
+> Area: storage.
+
 **Found by** an independent review of the known issues.
 
 **How it showed.** In a test, a validator that had run with `archives` started without that setting and without a word. It then prunes by age alone.

@@ -1,5 +1,7 @@
 # A validator that had reported for a successor sealed again after it lost its disk
 
+> Area: finality.
+
 **Found by** an independent test of the core.
 
 **How it showed.** One key of four ran twice. Three validators saw the end and reported, and a successor was exported. One of them then lost its disk, and joined the twin and the fourth. The same money was sealed in both chains.

@@ -1,5 +1,7 @@
 # An object that the bucket had lost counted as held for weeks
 
+> Area: storage.
+
 **Found by** an independent reading of the storage code.
 
 **How it showed.** In a test, an archive whose bucket had lost volumes listed none of their rows as damaged, and so fetched nothing while another archive still had them. After a restart it also forgot the wrong volumes that it had found.

@@ -1,5 +1,7 @@
 # A lost object was never mended from the other archive
 
+> Area: storage.
+
 **Found by** an independent test of storage.
 
 **How it showed.** Blocks stayed `pruned`, although the other archive had them. It lacked only some of their certificates.

@@ -1,5 +1,7 @@
 # A lost copy of the ledger counted as missing for good
 
+> Area: storage.
+
 **Found by** an independent test of storage.
 
 **How it showed.** With every block fetched again, `kestrel_missing_blocks` stayed at 2, and `verify --data` exited with 7.

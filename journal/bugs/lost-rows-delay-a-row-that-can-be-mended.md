@@ -1,5 +1,7 @@
 # Lost rows delayed the mending of a newer one, and with it all pruning
 
+> Area: storage.
+
 **Found by** an independent test of the operator's tools: `operator/lost-rows-delay-a-row-that-can-be-mended`. [An earlier fix](lost-rows-hold-up-all-mending.md) was incomplete.
 
 **How it showed.** An archive lost 30 old blocks that nobody had, and one newer header that every validator had. Mending that took 254 s, and the validators did not prune meanwhile.

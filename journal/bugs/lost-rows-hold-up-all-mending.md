@@ -1,5 +1,7 @@
 # Damaged rows that nobody had held up the mending of all others
 
+> Area: storage.
+
 **Found by** an independent test of the operator's tools: `operator/lost-rows-hold-up-all-mending`.
 
 **How it showed.** An archive had lost a minute's signed payments, which the validators had pruned. A header that was damaged later stayed so, though every seed had it.

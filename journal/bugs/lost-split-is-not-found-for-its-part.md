@@ -1,5 +1,7 @@
 # The payee of a lost split's part was told `not_found`
 
+> Area: index.
+
 **Found by** an independent test of the clients.
 
 **How it showed.** A successor did not keep a final split. The part's payee got 404 in place of 410.

@@ -1,5 +1,7 @@
 # Any neighbour could stop a read node with a restart that was held back
 
+> Area: strangers.
+
 **Found by** reading [an earlier fix](stranger-replays-a-held-back-restart.md), and shown by `epochs/lying-neighbour-gives-a-read-node-a-held-back-restart`.
 
 **How it showed.** A stranger copied a restart that had come too late, and sent it down a link of the tree. The read node called itself abandoned for good, and a wallet that listed it behind two current validators could not pay.

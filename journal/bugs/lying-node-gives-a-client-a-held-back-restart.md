@@ -1,5 +1,7 @@
 # One node that lied could stop a client with a restart that was held back
 
+> Area: clients.
+
 **Found by** looking for [the read nodes' mistake](lying-neighbour-gives-a-read-node-a-held-back-restart.md) elsewhere, and shown by `epochs/lying-node-gives-a-client-a-held-back-restart`.
 
 **How it showed.** A wallet listed a liar and two current validators. The liar put a restart that had come too late among its `proofs`. The wallet then took the running chain for an abandoned one, and could not learn that its payment was final.

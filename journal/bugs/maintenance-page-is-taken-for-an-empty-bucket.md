@@ -1,5 +1,7 @@
 # A maintenance page was taken for an empty bucket
 
+> Area: storage.
+
 **Found by** an independent test of storage.
 
 **How it showed.** An archive on a new disk met a page with status 200, and began afresh without its history.

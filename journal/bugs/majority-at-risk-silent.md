@@ -1,5 +1,7 @@
 # The alert for a majority at risk counted validators that could not vote
 
+> Area: halts.
+
 **Found by** independent tests of the operators' tools and of the epochs: `operator/majority-at-risk-silent` and `epochs/removed-validator-silences-majority-alert`.
 
 **How it showed.** With a hung disk on one of three validators, or with a removed validator still running, the chain was one failure from a halt, and no page came.

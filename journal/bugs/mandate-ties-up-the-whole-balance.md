@@ -1,5 +1,7 @@
 # A small mandate tied up a whole balance
 
+> Area: ledger.
+
 **Found by** an independent test of the ledger.
 
 **How it showed.** The payee of a mandate for 1.00 placed tiny holds, and captured them in steps. Then 249.00 had to stay in the customer's balance.

@@ -1,5 +1,7 @@
 # An empty flag lifted a limit
 
+> Area: answers.
+
 **Found by** an independent test of the clients.
 
 **How it showed.** `key authorize --to ""` made a key that could pay anybody, and `pay --purchase ""` saved nothing.

@@ -1,5 +1,7 @@
 # One key's mandates shared their nonces
 
+> Area: ledger.
+
 **Found by** an independent test of the ledger.
 
 **How it showed.** A gym used nonce 1 for each of two customers, and the second payment got `nonce_reused`.

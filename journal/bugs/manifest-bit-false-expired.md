@@ -1,5 +1,7 @@
 # A damaged manifest or a lost log made a node call final payments expired
 
+> Area: storage.
+
 **Found by** independent tests of disks and of earlier leads: `disks/manifest-bit-false-expired` and `leads-core/lost-log-false-expired`.
 
 **How it showed.** After one flipped bit, or with one log emptied, a validator started without a warning, lacked blocks in the middle of its history, and said that payments in them had expired unpaid.

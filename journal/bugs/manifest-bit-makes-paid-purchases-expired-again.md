@@ -1,5 +1,7 @@
 # A bit in a young folder's manifest made paid purchases expired again
 
+> Area: finality.
+
 **Found by** an independent test of storage.
 
 **How it showed.** A validator was restarted before its database's first flush, and a bit then flipped in its manifest. It started without its first run's rows, and called final payments expired.

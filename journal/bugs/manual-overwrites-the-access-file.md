@@ -1,5 +1,7 @@
 # The manual overwrote a running node's access file
 
+> Area: answers.
+
 **Found by** an independent test of upgrades, from reading the code.
 
 **How it showed.** A node that read the file or a group during the copy could drop tokens or members for a second.

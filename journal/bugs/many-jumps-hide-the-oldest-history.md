@@ -1,5 +1,7 @@
 # After 64 snapshots, an archive no longer served its oldest history
 
+> Area: storage.
+
 **Found by** an independent reading of the storage code.
 
 **How it showed.** Only in a test. A node loaded 64 snapshots, and nobody could fill the gaps between them. It then answered `pruned` for all that it had held before the first.

@@ -1,5 +1,7 @@
 # An archive kept asking the seed that lacked a damaged row
 
+> Area: storage.
+
 **Found by** an independent test of the mending of history: `operator/mend-never-asks-a-second-node`.
 
 **How it showed.** With one of two seeds keeping only receipts, damaged signed payments stayed damaged.

@@ -1,5 +1,7 @@
 # A mended bad sector stopped all saves and backups
 
+> Area: storage.
+
 **Found by** an independent test of storage.
 
 **How it showed.** Long after its rows had been fetched again, one bad sector failed every save and backup, so no validator pruned.

@@ -1,5 +1,7 @@
 # A folder that had been mended was set aside at the next start
 
+> Area: storage.
+
 **Found by** an independent test of the operator's tools: `operator/mended-folder-is-set-aside`.
 
 **How it showed.** A volume was cut short under a running validator, which fetched those rows again and counted as a holder. Its next start moved everything to `damaged-*`, and `verify` called the folder damaged.

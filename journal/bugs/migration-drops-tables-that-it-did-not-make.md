@@ -1,5 +1,7 @@
 # The index's migration dropped an operator's own tables
 
+> Area: index.
+
 **Found by** an independent test of upgrades.
 
 **How it showed.** Tables named `members`, `requests` or `books`, which an operator kept beside schema 5, were empty after the upgrade.

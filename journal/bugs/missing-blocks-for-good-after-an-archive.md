@@ -1,5 +1,7 @@
 # After resuming from an archive, `kestrel_missing_blocks` never returned to 0
 
+> Area: storage.
+
 **Found by** an independent test of the check on removals: `operator/missing-blocks-for-good-after-an-archive` shows it.
 
 **How it showed.** The runbook's waits never ended, an alert fired for good, and a validator that was down could not be removed.

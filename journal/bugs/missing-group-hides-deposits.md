@@ -1,5 +1,7 @@
 # A missing group hid deposits
 
+> Area: answers.
+
 **Found by** an independent reading of the code.
 
 **How it showed.** At a private node that lacked the file of a token's group, a watcher with that token got blocks without its deposits, and no error.

@@ -1,5 +1,7 @@
 # A mistyped bucket left the volumes in two places
 
+> Area: storage.
+
 **Found by** an independent reading of the storage code.
 
 **How it showed.** In a test, an archive that was started with another bucket moved volumes there. Once the setting was corrected, those counted as lost.

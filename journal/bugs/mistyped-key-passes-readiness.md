@@ -1,5 +1,7 @@
 # A mistyped key passed the check against a halt
 
+> Area: halts.
+
 **Found by** an independent test of changes of validators (`epochs/mistyped-key-passes-readiness`).
 
 **How it showed.** An act with one wrong digit in a new key was accepted, and gave a needed seat to a key that nobody holds.

@@ -1,5 +1,7 @@
 # At a modest rate a purchase never got its verdict
 
+> Area: clients.
+
 **Found by** an independent test of the clients: `clients/modest-rate-never-gets-a-verdict`.
 
 **How it showed.** With a token's rate of 70 or less, at an idle node, neither client ever reported that a purchase had expired, or proved a payment from before a forced restart.

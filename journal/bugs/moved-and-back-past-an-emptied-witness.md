@@ -1,5 +1,7 @@
 # A witness that lost its disk forgot that a validator had moved
 
+> Area: finality.
+
 **Found by** a review of rejoining, and shown on real processes by `epochs/moved-and-back-past-an-emptied-witness`.
 
 **How it showed.** One validator of five ran on another host for a few seconds. One of its three witnesses got a new disk meanwhile. Back on its first host, it undid a final payment with that one and the fifth.

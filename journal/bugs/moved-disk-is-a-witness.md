@@ -1,5 +1,7 @@
 # A disk that had moved and come back was a witness for other old disks
 
+> Area: finality.
+
 **Found by** an independent test of the epochs: `epochs/moved-and-back-in-an-even-committee`, `epochs/moved-disk-is-an-empty-disks-witness` and `epochs/silent-witness-lets-a-moved-disk-fork`.
 
 **How it showed.** A validator ran on another host for a few seconds, and came back to its first. A second validator lost its disk, or got a backup. Alice's 100.00 became final at two shops, although a majority had kept its disks.

@@ -1,5 +1,7 @@
 # A validator that moved, needed `disk trust` and moved back proved an old disk
 
+> Area: finality.
+
 **Found by** a review of rejoining, and shown on real processes by `epochs/moved-trusted-and-back`.
 
 **How it showed.** One validator of three was cut off. Another moved to a new host, was trusted there, and finalized a payment. Within 15 s it was back on its first host, and undid that payment with the one that had been cut off.

@@ -1,5 +1,7 @@
 # An MTU black hole for both TCP and UDP stalled the chain
 
+> Area: halts.
+
 **Found by** an independent check of clients' histories: `history/mtu-black-hole-for-both-drops-accepted`.
 
 **How it showed.** The links between five validators lost all packets of over 1,280 bytes, with no ICMP. In 15 s, 1,191 of 6,504 accepted payments were dropped, and 13,298 sends refused. In other runs nothing was final for 7 s.

@@ -1,5 +1,7 @@
 # Old damage in an archive stopped all pruning for good
 
+> Area: storage.
+
 **Found by** an independent test of the operator's tools: `operator/much-old-damage-stops-all-pruning`. It came with [the fix for an unread archive](restarted-archive-vouches-unread.md).
 
 **How it showed.** An archive lost over 4,096 old rows that the validators had pruned. Its `kestrel_history_checked` stayed at 0, and they never pruned again, though all its newer blocks were sound.

@@ -1,5 +1,7 @@
 # A narrow path without UDP halted the chain
 
+> Area: halts.
+
 **Found by** an independent test of the fixes to the transport.
 
 **How it showed.** UDP was blocked, and the links lost packets over 1,150 bytes. All validators were in touch, but nothing was locked.

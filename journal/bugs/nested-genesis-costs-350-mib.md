@@ -1,5 +1,7 @@
 # A nested genesis cost a node 350 MiB
 
+> Area: strangers.
+
 **Found by** an independent test of the API.
 
 **How it showed.** One unsigned `kestrel_end` of 1 MiB, with 4,800 ancestors, took a node from 45 MiB to about 400.

@@ -1,5 +1,7 @@
 # A lane said "never" because of a partial block that was then revoked
 
+> Area: answers.
+
 **Found by** an independent test that followed up leads in the core: `leads-core/never-retry-on-provisional-state`.
 
 **How it showed.** On the losing side of a split, a transfer got `nonce_too_low` and an act `act_version_used`. After the heal the same requests were paid.

@@ -1,5 +1,7 @@
 # A new client ignored an older node's restart, and believed the removed validators
 
+> Area: clients.
+
 **Found by** an independent test of [an earlier fix](lying-node-gives-a-client-a-held-back-restart.md), which had caused it: `clients/new-client-ignores-an-old-nodes-restart`.
 
 **How it showed.** A new wallet listed a restarted validator of an earlier build, and a removed one that ran on. It called a payment final that the chosen chain never had.

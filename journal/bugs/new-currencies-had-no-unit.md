@@ -1,5 +1,7 @@
 # Seven currencies got no smallest unit
 
+> Area: ledger.
+
 **Found by** an independent test of the ledger.
 
 **How it showed.** `genesis --currency VES` made a chain that takes millionths. So did MRU, SLE, UYW, VED, XCG and ZWG.

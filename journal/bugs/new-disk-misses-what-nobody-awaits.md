@@ -1,5 +1,7 @@
 # A new disk counted as missing what nobody awaited
 
+> Area: storage.
+
 **Found by** an independent test of the operator's tools: `operator/new-disk-misses-what-nobody-awaits`. It came with [the fix for replaced disks](new-disks-lose-what-awaits-the-archive.md).
 
 **How it showed.** The archive hung. A validator got a new disk, and was soon restarted. Its `kestrel_missing_blocks` stayed above 0 until the archive returned, though it held all that any validator kept.

@@ -1,5 +1,7 @@
 # Replacing disks lost the blocks that validators kept for their archive
 
+> Area: storage.
+
 **Found by** an independent test of the operator's tools: `operator/new-disks-lose-what-awaits-the-archive`.
 
 **How it showed.** The archive was behind by more than the validators' retention, so they kept the blocks that it lacked. Their disks were replaced in turn, each with a wait for `kestrel_missing_blocks` to reach 0. Then no node had those blocks.

@@ -1,5 +1,7 @@
 # After a forced restart, a new endpoint got no webhooks
 
+> Area: index.
+
 **Found by** an independent test of the clients and connectors (`clients/new-endpoint-deaf-after-a-forced-restart`).
 
 **How it showed.** A restart went back from seq 279 to 29. An endpoint that was added then heard of nothing until the chain was as long as before.

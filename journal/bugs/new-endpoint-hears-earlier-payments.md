@@ -1,5 +1,7 @@
 # A new endpoint was told of earlier payments
 
+> Area: index.
+
 **Found by** an independent test of the index (`index/new-endpoint-hears-earlier-payments`).
 
 **How it showed.** An endpoint that was added while the index's node was down got every payment since the outage began.

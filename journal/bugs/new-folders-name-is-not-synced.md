@@ -1,5 +1,7 @@
 # A new data folder's own name was not synced
 
+> Area: storage.
+
 **Found by** a reading, in an independent test of the core.
 
 **How it showed.** On an emulated disk that keeps only what was synced, a loss of power in a node's first run took its whole folder. No real file system was tried.

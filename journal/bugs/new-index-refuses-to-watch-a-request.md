@@ -1,5 +1,7 @@
 # A new index refused for good to watch a request
 
+> Area: index.
+
 **Found by** CI, where `TestANewMembersRequestCanBeWatchedAtOnce` failed now and then.
 
 **How it showed.** Just after its first start, the index answered `invalid_request`, as if the request were for another chain.

@@ -1,5 +1,7 @@
 # A new key was forbidden despite `not_before`
 
+> Area: answers.
+
 **Found by** an independent test of the API.
 
 **How it showed.** A read node that was one partial block behind told a till that its key "was never added", with retry `never`. The call named the seq of the locked authorization.

@@ -1,5 +1,7 @@
 # New keys freed a validator to seal a second side
 
+> Area: finality.
+
 **Found by** an independent test of the fixes.
 
 **How it showed.** A validator lost its disk, and rejoined on a fork's smaller side. The operators there replaced the absent validators' keys, and it completed their handover.

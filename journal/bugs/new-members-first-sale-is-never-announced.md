@@ -1,5 +1,7 @@
 # A merchant's first sale got no webhook if it came just after the merchant joined its group
 
+> Area: index.
+
 **Found by** an independent test of the index.
 
 **How it showed.** A script added a merchant to a group's file, and the merchant was paid 100 ms later. No message was ever made.

@@ -1,5 +1,7 @@
 # A newcomer that had waited on a backup did not seal
 
+> Area: halts.
+
 **Found by** an independent test of the fixes to sealing and recovery.
 
 **How it showed.** Beside a dead validator, adding it stopped the sealing.

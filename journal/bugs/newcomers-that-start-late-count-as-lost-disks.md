@@ -1,5 +1,7 @@
 # Newcomers that were started after the act counted as lost disks
 
+> Area: halts.
+
 **Found by** an independent test of recovery.
 
 **How it showed.** Four validators became seven before the three ran. Two lost their disks, and the chain stood for good.

@@ -1,5 +1,7 @@
 # After a slow snapshot a read node changed seed, and was sent another
 
+> Area: halts.
+
 **Found by** an independent test of read nodes on thin links: `readers/next-seed-sends-another-snapshot`.
 
 **How it showed.** A node with two honest seeds, on a link over which a snapshot took 45 s, loaded one from each in turn and never became current.

@@ -1,5 +1,7 @@
 # No evidence was kept against a seat's next key
 
+> Area: finality.
+
 **Found by** an independent reading of the code. It has no script, since it takes a validator that lies before and after its key is replaced.
 
 **How it showed.** In a test, a second key in a seat signed two conflicting things of the same kind as the first had. Nothing was kept or logged, so no alert could fire.

@@ -1,5 +1,7 @@
 # A read node could not hand its blocks back across two changes of validators
 
+> Area: finality.
+
 **Found by** an independent test of lost disks: `epochs/no-handback-across-two-changes`.
 
 **How it showed.** The surviving disk was two epochs behind. A linked read node held the whole chain, but the validators took none of it, and `disk trust` told the operators to wait for ever.

@@ -1,5 +1,7 @@
 # Below the seq of a settled fork, `disk trust` gave up what a linked read node held
 
+> Area: finality.
+
 **Found by** an independent test of the epochs: `epochs/no-handback-below-the-settled-seq`.
 
 **How it showed.** A fork was settled for its shorter side, and most disks were lost before that had passed the settled seq. Nothing was handed back, and the order was obeyed.

@@ -1,5 +1,7 @@
 # After a change of validators, nothing was handed back if all disks were lost
 
+> Area: finality.
+
 **Found by** an independent test of the epochs: `epochs/no-handback-if-all-disks-are-lost-after-a-change`.
 
 **How it showed.** All validators lost their folders, and kept their records. A linked read node had the whole chain, but none took an epoch or a block from it.

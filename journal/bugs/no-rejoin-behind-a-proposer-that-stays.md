@@ -1,5 +1,7 @@
 # On slow disks, a validator that was cut off from the proposer alone never rejoined
 
+> Area: halts.
+
 **Found by** an independent check of clients' histories: `history/no-rejoin-behind-a-proposer-that-stays`.
 
 **How it showed.** Five validators had syncs of 250 ms. One restarted while its link to the proposer was cut. 20 s later it was still catching up, although it was in touch with a majority and the chain ran.

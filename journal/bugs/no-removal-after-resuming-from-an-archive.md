@@ -1,5 +1,7 @@
 # No validator could be removed after the chain had resumed from an archive
 
+> Area: storage.
+
 **Found by** an independent test of the check on removals: `operator/no-removal-after-resuming-from-an-archive`.
 
 **How it showed.** Every removal was refused with `it could lose history`, though all validators held the same.

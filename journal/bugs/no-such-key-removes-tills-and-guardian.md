@@ -1,5 +1,7 @@
 # A revocation answered "no such key", yet removed a till and the guardian
 
+> Area: answers.
+
 **Found by** an independent test of version 4's origins, before their release.
 
 **How it showed.** A laptop revoked itself, which keeps what it has added. The owner then revoked it too. `key revoke` exited with 2 and printed no list, but the laptop's till, mandate and guardian were gone.

@@ -1,5 +1,7 @@
 # An unpaid purchase stayed undecided beside a node with a short history
 
+> Area: clients.
+
 **Found by** an independent test of the clients: `clients/no-verdict-beside-a-pruned-node`.
 
 **How it showed.** A wallet listed a read node and an archive, and paid an old purchase again that had never executed. Every try ended as `pruned`, although the archive said `expired`.

@@ -1,5 +1,7 @@
 # A node with frozen streams said that it was ready
 
+> Area: answers.
+
 **Found by** an independent test of the API.
 
 **How it showed.** While [a stranger froze every subscription](stranger-silences-all-subscriptions.md), `/readyz` said ready, so a balancer would have kept the node.

@@ -1,5 +1,7 @@
 # A validator's note vouched for any key that it was started with
 
+> Area: finality.
+
 **Found by** an independent test of the fixes to seals.
 
 **How it showed.** During a fork, a replaced validator's key was put on a founder's host, with that host's own as its next key. The founder handed over with the replaced key, which had sealed the other side. No procedure does this.

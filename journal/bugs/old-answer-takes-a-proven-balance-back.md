@@ -1,5 +1,7 @@
 # An old answer took a proven balance back
 
+> Area: clients.
+
 **Found by** an independent test of the clients.
 
 **How it showed.** After a proven balance of 0, a node replayed an old proof twice, and the client returned 100,000.00.

@@ -1,5 +1,7 @@
 # A read node passed an old or revoked block off as current
 
+> Area: answers.
+
 **Found by** four independent tests: `history/old-block-says-current`, `readers/old-block-answer-not-stale`, `ledger/old-block-passed-as-current` and `leads-clients/revoked-block-served-as-current`.
 
 **How it showed.** `kestrel_block` with `sub_blocks` gave a block from seconds before, or partial blocks that the node had revoked, with `stale: false`.

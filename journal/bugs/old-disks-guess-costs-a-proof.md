@@ -1,5 +1,7 @@
 # An old disk's guess cost a sound validator its proof, and the chain waited
 
+> Area: halts.
+
 **Found by** a sweep of 100,000 simulated runs, as seed 96087. Seed 97051 looked the same.
 
 **How it showed.** Of seven validators one was dead, one empty and one on a backup. The other four had sound disks, two of them just restarted. Nothing became final until the dead one returned.
@@ -28,3 +30,5 @@ The seed has since come to tell another story, and passes. The wait itself has n
 Without anchors it is still open, and seed 1189 of the simulator met it at one commit: a validator on a very early backup held unfinished incarnations of two sound ones, and both gave up their proofs.
 Two cures were tried. To withhold a guess while any validator is absent also withholds one that is right, which a test forbids. To do so only on a disk that is known to be lost did not cure that seed, since all five were in touch for a moment.
 `TestKnownIssueAnOldDisksGuessCostsAProofWithoutAnchors` stages it.
+
+**What was open at commit 55fcbc4c.** A needed validator without an anchor restarts while few are sure of their disks, and one that runs on a backup takes it for an old copy. The same cures apply. Shown by `TestKnownIssueAnOldDisksGuessCostsAProofWithoutAnchors`.

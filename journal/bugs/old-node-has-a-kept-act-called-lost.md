@@ -1,5 +1,7 @@
 # An ended chain's node of 0.2.0 had a kept act called lost
 
+> Area: answers.
+
 **Found by** a review of [the fix at the node](kept-act-in-open-block-has-no-receipt.md).
 
 **How it showed.** `act submit` called a change of operators lost, although it was in the last, open block that the successor had kept.

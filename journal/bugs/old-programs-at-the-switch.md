@@ -1,5 +1,7 @@
 # An old index stored new payments in part, and an old till was taken for an index
 
+> Area: index.
+
 A check across an upgrade found both, on real processes. A node stops a program of 0.1.0 before a payment that it would get wrong, and knows the programs only by how they subscribe.
 
 - **The index** was stopped only at splits and holds. It stored paid links, tips and seizures without their terms. Once upgraded, it said for good that such a request had expired unpaid.

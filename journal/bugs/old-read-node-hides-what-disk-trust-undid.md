@@ -1,5 +1,7 @@
 # A silent node hid another's conflict from the Go client
 
+> Area: clients.
+
 **Found by** an independent test of [an earlier fix](index-announces-what-disk-trust-undid.md) (`epochs/old-read-node-hides-what-disk-trust-undid`).
 
 **How it showed.** The chain was resumed from backups. Tills and an index listed one read node of this build, and one of 7ed8af3f. After 25 s the tills said only that no current node was in reach, and the index still listed an undone payment as final.

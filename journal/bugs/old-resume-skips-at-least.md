@@ -1,5 +1,7 @@
 # The `resume` of 0.2.0 needed no `--at-least` at a new validator
 
+> Area: finality.
+
 **Found by** an independent test of the fixes to sealing and recovery.
 
 **How it showed.** A new validator obeyed the old command without that flag. No loss was staged.

@@ -1,5 +1,7 @@
 # An old statement booked splits wrongly after a reconnect
 
+> Area: clients.
+
 **Found by** an independent test of upgrades.
 
 **How it showed.** After one broken connection, the statement of 0.1.0 booked 70.00 for a payment of 100.00, and exited with 0.

@@ -1,5 +1,7 @@
 # An old till called a paid request expired after a halt
 
+> Area: clients.
+
 **Found by** an independent test of upgrades.
 
 **How it showed.** A request was paid at a second attempt. After a halt of 135 s, tills of 0.1.0 said that it had expired unpaid.

@@ -1,5 +1,7 @@
 # The old verify called a sound chain false
 
+> Area: storage.
+
 **Found by** an independent test of upgrades.
 
 **How it showed.** At the first block after the switch, `verify --node` of 0.1.0 exited with 7.

@@ -1,5 +1,7 @@
 # In version 2, an earlier client believed validators that a restart had removed
 
+> Area: clients.
+
 **Found by** an independent test of the epochs: `epochs/old-wallet-believes-removed-validators-in-version-2`. It came with [version 2](running-chains-votes-begin-a-held-back-restart.md).
 
 **How it showed.** A wallet of 7ed8af3f listed two restarted validators and a removed one. It called 99.00 final that Alice had spent on the restarted chain.

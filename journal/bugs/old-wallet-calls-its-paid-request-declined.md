@@ -1,5 +1,7 @@
 # An old wallet called its paid request declined
 
+> Area: clients.
+
 **Found by** an independent test of upgrades.
 
 **How it showed.** A request was declined, and then paid by the same account from an upgraded device. The wallet of 0.1.0 still said that it was safe to pay afresh.

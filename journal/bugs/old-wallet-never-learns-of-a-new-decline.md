@@ -1,5 +1,7 @@
 # An old wallet never learned of a new decline
 
+> Area: clients.
+
 **Found by** an independent test of upgrades.
 
 **How it showed.** A wallet of 0.1.0 that was declined with `already_paid` went round the nodes until its deadline.

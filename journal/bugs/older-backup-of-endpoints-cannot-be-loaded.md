@@ -1,5 +1,7 @@
 # An older backup of the endpoints could not be loaded
 
+> Area: index.
+
 **Found by** an independent test of the fixes to the index (`clients/older-backup-of-endpoints-cannot-be-loaded`).
 
 **How it showed.** SQLite refused the dump for its number of columns.

@@ -1,5 +1,7 @@
 # An archive without a bucket kept a damaged checkpoint
 
+> Area: storage.
+
 **Found by** the sweep of damage, once it covered archives without a bucket.
 
 **How it showed.** After a bit had flipped in the older of two checkpoints, the archive ran on an idle chain, and `verify` still called its folder damaged.

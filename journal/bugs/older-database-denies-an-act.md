@@ -1,5 +1,7 @@
 # A database that 0.2.0 had filled denied acts that took effect
 
+> Area: index.
+
 **Found by** the author of [the fix for new databases](paid-act-is-called-expired.md).
 
 **How it showed.** The index answered `not_found` for a change of a cap from before its upgrade, so `kestrel receipt` called that expired once the nodes had pruned it.

@@ -1,5 +1,7 @@
 # A gap that nobody could fill held up every older one
 
+> Area: storage.
+
 **Found by** following up a suspicion about nodes with two gaps. On real processes both are reported and filled if a source has both: `operator/two-gaps`. Only the test shows the other case.
 
 **How it showed.** With a source that had only the older gap's blocks, such as an old backup, the node never asked for them.

@@ -1,5 +1,7 @@
 # One call's timeout ended another that shared its prompt
 
+> Area: clients.
+
 **Found by** an independent test of the SDK.
 
 **How it showed.** A balance that timed out at a passkey's prompt ended the wallet's `follow` with a `SignerError`.

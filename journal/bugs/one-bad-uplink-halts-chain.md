@@ -1,5 +1,7 @@
 # A proposer whose sub-blocks reached nobody halted the others, again and again
 
+> Area: halts.
+
 **Found by** independent tests of broken input and of histories under faults: `input/one-bad-uplink-halts-chain` and `history/choked-proposer-stalls-chain`.
 
 **How it showed.** One validator's large packets vanished, or its uplink choked. A healthy majority stood for up to 5.6 s, while the same validator dead cost almost nothing.

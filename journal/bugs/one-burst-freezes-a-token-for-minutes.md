@@ -1,5 +1,7 @@
 # After one burst over its rate, a source's batches hung for minutes
 
+> Area: strangers.
+
 **Found by** a test of the fixes to the API: `input/one-burst-freezes-a-token-for-minutes`.
 
 **How it showed.** Five seconds after ten of polling, a batch of two calls hung for 44 s.

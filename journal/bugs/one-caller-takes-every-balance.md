@@ -1,5 +1,7 @@
 # One caller took all of an index's balances
 
+> Area: strangers.
+
 **Found by** reading the index's limits. It has no script.
 
 **How it showed.** In a test, a stranger asked for 140 balances a second. A shop was refused 9 of its 10, and all 10 if the index's token had a low rate.

@@ -1,5 +1,7 @@
 # One client kept the index from answering anybody, and filled its memory
 
+> Area: strangers.
+
 **Found by** extending the script of the costliest client to the index: `input/costliest-client-at-the-index`.
 
 **How it showed.** One address asked for large pages or slow scans on 3,000 connections. A shop's questions had no answer within 5 s. When the pages were left unread, the index passed 1 GiB within 30 s.

@@ -1,5 +1,7 @@
 # One client took all the accounts that a node would follow
 
+> Area: strangers.
+
 **Found by** an independent test of hostile input: `input/one-client-takes-all-followed-accounts`.
 
 **How it showed.** With 2,000 shares on eight connections, no shop could subscribe at that node.

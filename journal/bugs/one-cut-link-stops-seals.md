@@ -1,5 +1,7 @@
 # One cut link stopped all sealing
 
+> Area: halts.
+
 **Found by** an independent check of clients' histories.
 
 **How it showed.** Three validators ran, and one link was cut. Blocks became final, and none was sealed.

@@ -1,5 +1,7 @@
 # One damaged row made a subscription skip all the history after it
 
+> Area: storage.
+
 **Found by** an independent test of the mending of history: `operator/one-damaged-row-skips-all-later-payments`.
 
 **How it showed.** A shop that caught up at an archive got a `reset` to the latest block, and heard of none of its payments, though the row was mended within seconds.

@@ -1,5 +1,7 @@
 # One false seq ended all of a client's reads
 
+> Area: clients.
+
 **Found by** an independent test of seals.
 
 **How it showed.** After one balance with a huge `as_of.seq`, every honest node was behind for good.

@@ -1,5 +1,7 @@
 # One hold stopped an old shop for good
 
+> Area: clients.
+
 **Found by** an independent test of upgrades.
 
 **How it showed.** After a stranger's hold of a cent, the example shop of 0.1.0 said `offline` for ever, and gave no reason.

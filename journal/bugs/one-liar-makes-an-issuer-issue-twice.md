@@ -1,5 +1,7 @@
 # One lying node made an issuer issue twice
 
+> Area: clients.
+
 **Found by** an independent test of seals.
 
 **How it showed.** `act submit` called it safe to draft again an issue that had taken effect, although the honest node had said that its version was used.

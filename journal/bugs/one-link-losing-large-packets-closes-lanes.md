@@ -1,5 +1,7 @@
 # One link that loses large packets makes two sound validators stale, and closes their lanes
 
+> Area: load.
+
 **Found by** an independent check of clients' histories: `history/one-link-losing-large-packets-closes-lanes`.
 
 **How it shows.** The link between two validators loses every packet over 600 bytes, on TCP and UDP. Each has sound links to all others. Yet they are stale for 15 to 40% of the time,

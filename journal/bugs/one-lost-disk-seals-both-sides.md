@@ -1,5 +1,7 @@
 # One lost disk let both sides of a fork be sealed
 
+> Area: finality.
+
 **Found by** an independent test of seals.
 
 **How it showed.** Two keys of seven ran twice. An honest validator lost its disk, rejoined on the other side, and completed a second seal.

@@ -1,5 +1,7 @@
 # One node called a changed row already paid
 
+> Area: clients.
+
 **Found by** an independent test of the clients.
 
 **How it showed.** A payout was run again with one address corrected. A node invented a record for that row, and the run succeeded, although the payee never got anything.

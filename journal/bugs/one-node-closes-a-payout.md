@@ -1,5 +1,7 @@
 # One node's time closed a payout
 
+> Area: clients.
+
 **Found by** an independent test of the clients' fixes.
 
 **How it showed.** A node told a time 36 days ahead. A new payout was refused as closed, with the advice to use another id.

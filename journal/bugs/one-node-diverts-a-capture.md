@@ -1,5 +1,7 @@
 # One node diverted a capture
 
+> Area: clients.
+
 **Found by** an independent test of the clients.
 
 **How it showed.** A shop's first node added a part for its own address to a hold's record, and got 99.00 of a capture of 100.00. With a false `held`, a capture of all took 0.01. The node could also call an open hold closed.

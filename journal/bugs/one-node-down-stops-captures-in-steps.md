@@ -1,5 +1,7 @@
 # One dead node stopped captures in steps
 
+> Area: clients.
+
 **Found by** an independent test of the clients' fixes.
 
 **How it showed.** With one of a shop's two private nodes down, a hold that had a step could be neither captured nor released.

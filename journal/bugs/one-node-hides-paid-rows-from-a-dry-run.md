@@ -1,5 +1,7 @@
 # One node hid paid rows from a dry run
 
+> Area: clients.
+
 **Found by** an independent reading of the clients' fixes.
 
 **How it showed.** One node of three left out a payout's state. A dry run then called every row unpaid, even if the payout had changed or closed. That invites paying the rows in another way.

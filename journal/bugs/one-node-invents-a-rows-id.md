@@ -1,5 +1,7 @@
 # One node could invent the id of a payout's paid row
 
+> Area: clients.
+
 **Found by** a review of the payouts' proofs.
 
 **How it showed.** A payout was run again, and a node changed the salt in a row's record. The row was rightly `already_paid`, but under the id of a purchase that never existed. A look-up would call that expired.

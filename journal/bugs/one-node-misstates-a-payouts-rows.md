@@ -1,5 +1,7 @@
 # One node made a payout call paid rows declined
 
+> Area: clients.
+
 **Found by** an independent test of the clients.
 
 **How it showed.** A node passed each row on, and changed its receipt to `payee_frozen`. The results said so, which invites paying in another way.

@@ -1,5 +1,7 @@
 # Another payment passed for a capture
 
+> Area: clients.
+
 **Found by** an independent test of the clients.
 
 **How it showed.** A node added a step to a hold's record, with the id of two strangers' payment. A capture of that reference succeeded at `sealed`, and took nothing.

@@ -1,5 +1,7 @@
 # One node had a capture refused that had been made
 
+> Area: clients.
+
 **Found by** an independent test of the clients' fixes.
 
 **How it showed.** A node showed a closed hold as open, with a unit of 1.00. The repeat of a sealed capture of 62.10 then ended as refused.

@@ -1,5 +1,7 @@
 # One node could say that an act took effect
 
+> Area: clients.
+
 **Found by** a review of the SDK.
 
 **How it showed.** A node refused a new act as `act_version_used`, called its receipt pruned, and listed it as the latest. The issuer was told that it was done, and might pay a redemption out.

@@ -1,5 +1,7 @@
 # With the index down, one node called an open hold closed
 
+> Area: clients.
+
 **Found by** an independent test of the clients' fixes.
 
 **How it showed.** The first of three nodes hid a hold's record, and no index answered. Every capture said that the hold had closed.

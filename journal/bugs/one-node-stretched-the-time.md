@@ -1,5 +1,7 @@
 # One node could stretch what a client signed
 
+> Area: clients.
+
 **Found by** a review of the clients.
 
 **How it showed.** A first node told a time that was a day ahead, and the client believed it. Expiries of purchases, keys, holds and logins all count from that time.

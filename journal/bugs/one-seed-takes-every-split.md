@@ -1,5 +1,7 @@
 # One seed could take every split of a gap, and hide the blocks under a hole
 
+> Area: strangers.
+
 **Found by** following up the limits of [splitting](blocks-under-a-lost-one.md), in a test on the virtual clock. It has not been shown on real processes.
 
 **How it showed.** An honest seed had the first blocks, and then a long hole. A hostile seed offered one header after another within that hole, and no blocks. The archive never got the first blocks, and went on reporting them missing.
@@ -19,3 +21,5 @@ A follower is no source, and cannot do this.
 **Test.** `TestASeedThatSplitsCannotHideWhatAnotherHasUnderAHole`, `TestASeedCannotUseUpTheSpansWhileAnotherIsDown` and `TestASeedThatUsesUpTheSpansCannotKeepHistoryFromComing` in `internal/node/backfill`.
 `TestASeedCannotUseUpTheSpansOverManyStartsWhileAnotherIsDown` covers the saved count.
 `TestKnownIssueFiveSeedsUseUpTheSpans` shows what is left.
+
+**What was open at commit 55fcbc4c.** Five or more hostile seeds can keep an archive from fetching the blocks below a hole that no honest seed can fill. It reports them as missing. Shown by `TestKnownIssueFiveSeedsUseUpTheSpans`.

@@ -1,5 +1,7 @@
 # One shop's replays made an index stale for all
 
+> Area: strangers.
+
 **Found by** an independent test of the index (`index/one-shops-replays-keep-the-index-stale`).
 
 **How it showed.** A shop replayed its 6,000 payments to eight endpoints, six calls at a time. An index on SQLite fell 3 to 5 s behind a quiet chain, and another shop's webhooks took as long.

@@ -1,5 +1,7 @@
 # One stray point divided a payroll by a thousand
 
+> Area: clients.
+
 **Found by** an independent test of the clients.
 
 **How it showed.** In a file of whole euros, one cell `99.50` made `2.400 €` pay 2.40.

@@ -1,5 +1,7 @@
 # One stray point multiplied a payout by a thousand
 
+> Area: clients.
+
 **Found by** an independent test of [the fix of its mirror image](one-stray-point-divides-a-payroll.md).
 
 **How it showed.** Beside one hand-typed `9.50`, the cell `12,500` paid 12500 euros for 12.50, and `1 234,500` was read as 1234500. A rounded `1.2E+04` was accepted.

@@ -1,5 +1,7 @@
 # A server on a public address showed every account by default
 
+> Area: strangers.
+
 **Found by** an independent review of the settings.
 
 **How it showed.** A node or index whose operator set `listen`, and not `access`, showed all balances and payments to anybody who could reach it.

@@ -1,5 +1,7 @@
 # After an order, an ordinary restart undid what the order had to keep
 
+> Area: finality.
+
 **Found by** an independent test of [an earlier fix](order-passes-over-a-validator-in-touch.md): `epochs/order-lets-an-ordinary-restart-undo-final`.
 
 **How it showed.** Three validators on backups took an order, and waited for the blocks of a fourth that was in touch. A restart without `--accept-loss` removed that one, all three consented, and its final blocks were undone.

@@ -1,5 +1,7 @@
 # One order let copies that took none undo the final blocks of a validator
 
+> Area: finality.
+
 **Found by** an independent test of [a cure for a wait](known-one-down-and-one-empty-of-six.md): `epochs/order-lets-copies-pass-over-a-flapping-validator`. No release had it.
 
 **How it showed.** Of six validators three were on backups, and two were sure but far behind. The sixth had the final blocks, on a thin link that flapped. One backup took an order while a laggard was absent.

@@ -1,5 +1,7 @@
 # One validator's order let the others undo the final blocks of one that was in touch
 
+> Area: finality.
+
 **Found by** a reading of [an earlier fix](order-passes-over-a-validator-in-touch.md), and shown by `epochs/order-lets-others-pass-over-a-validator`. An independent test of that fix found it too: `epochs/order-makes-a-witness-for-laggards`.
 
 **How it showed.** Of five validators two were on backups, and two were sure of their disks but far behind. The fifth had later final blocks, and was on a thin link.

@@ -1,5 +1,7 @@
 # An order on a known copy went on without an absent validator that nobody had named
 
+> Area: finality.
+
 **Found by** an independent test of the epochs: `epochs/order-on-a-copy-passes-over-an-absent-validator`.
 
 **How it showed.** Two of three validators were on backups, and the third was down with its disk. Both took `disk trust` without `--without`, although they said that they counted as empty. The same money became final at two shops.

@@ -1,5 +1,7 @@
 # An order undid the final blocks of a validator that was in touch
 
+> Area: finality.
+
 **Found by** an independent test of the epochs: `epochs/order-passes-over-a-validator-in-touch`.
 
 **How it showed.** Of five validators, three were on backups and one was gone. The fifth had its disk, and the others were still fetching from it over a thin link.

@@ -1,5 +1,7 @@
 # After their orders, a majority waited for a log that could not be elected
 
+> Area: halts.
+
 **Found by** an independent test of [the fix that caused it](order-passes-over-a-validator-in-touch.md): `epochs/order-waits-for-a-tail-that-cannot-be-elected`.
 
 **How it showed.** Five validators lost power. The last proposer came back, but reached only one other. Three took orders, said only that they were catching up, and refused further ones.

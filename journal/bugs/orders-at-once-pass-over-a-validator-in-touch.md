@@ -1,5 +1,7 @@
 # Orders on copies, with nobody absent, undid the final blocks of a validator that was in touch
 
+> Area: finality.
+
 **Found by** an independent test of [an earlier fix](order-passes-over-a-validator-in-touch.md): `epochs/orders-at-once-pass-over-a-validator-in-touch`.
 
 **How it showed.** Three validators of four were on backups, and were still fetching from the fourth. Their operators ran `disk trust` at the same moment. The three elected one of themselves, and the chain forked.

@@ -1,5 +1,7 @@
 # A restart that the chain had outrun leaked over a link, and stopped that chain
 
+> Area: finality.
+
 **Found by** an independent test of the epochs: `epochs/outrun-restart-leaks-over-a-link`.
 
 **How it showed.** A late restart gave a running validator's seat to another key, and was submitted again. A holder that refused to begin it passed it to that validator, over their old link. No chain ran after that.

@@ -1,5 +1,7 @@
 # One burst made a lane refuse half of its payments for good
 
+> Area: load.
+
 **Found by** an independent test of [the fix for thin links](known-thin-links.md), which caused it: `history/overdue-lane-refuses-for-ever`. No release had it.
 
 **How it showed.** Five validators were in two regions 90 ms apart, with one down in each. After one burst, a lane refused about half of 100 payments a second as `cut_off`, until the run ended.

@@ -1,5 +1,7 @@
 # In an overload, a repeat of a paid purchase was refused
 
+> Area: answers.
+
 **Found by** an independent test under load.
 
 **How it showed.** All of 40 repeats got `overloaded` in place of the receipt.

@@ -1,5 +1,7 @@
 # Overloaded validators admitted more while the chain was most of a second behind
 
+> Area: load.
+
 This is only part of `history/known-processor-overload`, which is still [a known issue](../../docs/known-issues.md#load).
 
 **Found by** runs of `bench` at several times the capacity of the processors.

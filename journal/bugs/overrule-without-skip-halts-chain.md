@@ -1,5 +1,7 @@
 # Overruling did nothing if the restart had named the next epoch
 
+> Area: finality.
+
 **Found by** an independent test of restarts and forks: `epochs/overrule-without-skip-halts-chain`.
 
 **How it showed.** The operators overruled a half-sent restart as the command advised. Its holder returned, and stopped every validator.

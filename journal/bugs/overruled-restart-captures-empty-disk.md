@@ -1,5 +1,7 @@
 # A restart that had been overruled still began when a validator lost its disk
 
+> Area: finality.
+
 **Found by** an independent test of restarts and forks: `epochs/overruled-restart-captures-empty-disk`.
 
 **How it showed.** The holder of an overruled restart taught it to a validator with an empty disk. Both ran it beside the real chain, and nobody halted.

@@ -1,5 +1,7 @@
 # A sub-block of an overruled restart entered the chain that had overruled it
 
+> Area: finality.
+
 **Found by** the simulator's `storm-half-sent-disks`, in seed 2153, once half-sent restarts met lost disks. It has not been shown on real processes.
 
 **How it showed.** A restart into epoch 8 had begun among three validators, and the other four overruled it. One of the three was emptied, and joined the four. It was still linked to another of the three, which had yet to hear of that, and proposed its sub-block.

@@ -1,5 +1,7 @@
 # A padded id with an accent paid again
 
+> Area: clients.
+
 **Found by** an independent test of [the search for an id's other forms](payout-id-from-another-machine-pays-again.md).
 
 **How it showed.** 0.2.0 paid under `Löhne-2027-01`, padded to 64 characters. The command paid again under the trimmed id.

@@ -1,5 +1,7 @@
 # The pages called holds, releases and changes of keys "paid"
 
+> Area: clients.
+
 **Found by** an independent test of the pages.
 
 **How it showed.** The devnet's page showed a released hold as a paid payment, and its release, with the order's reference, as "paid, 0.00". The explorer called a release paid, listed it among the hold's captures, and counted all three as incoming.

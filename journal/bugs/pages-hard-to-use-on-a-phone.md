@@ -1,5 +1,7 @@
 # The pages were hard to read and tap on a phone
 
+> Area: clients.
+
 **Found by** an independent test of the pages.
 
 **How it showed.** The search's hint was cut off, the header's links were under 44 px tall, and the badge "released" had a contrast of 4.3 to 1.

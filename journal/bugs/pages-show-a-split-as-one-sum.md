@@ -1,5 +1,7 @@
 # The pages did not show a split from each payee's side
 
+> Area: clients.
+
 **Found by** an independent test of the pages.
 
 **How it showed.** After the shop refunded all of its part, both it and the platform saw "partly refunded". A declined split stood in a part's payee's history without naming it. The devnet's page gave no payee's part, and no account's held money.

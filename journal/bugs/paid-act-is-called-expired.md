@@ -1,5 +1,7 @@
 # An act that took effect was called expired
 
+> Area: answers.
+
 **Found by** an independent test of the clients.
 
 **How it showed.** Once the nodes had pruned a change of an issuer's cap, `kestrel receipt` exited with 4.

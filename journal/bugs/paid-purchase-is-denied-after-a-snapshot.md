@@ -1,5 +1,7 @@
 # A paid purchase was denied after a snapshot
 
+> Area: answers.
+
 **Found by** an independent check of clients' records.
 
 **How it showed.** A node that had just loaded a snapshot answered the repeat of a final purchase with `over_budget`, and retry `never`. That very purchase had used up the budget.

@@ -1,5 +1,7 @@
 # A node that lacked the history refused a paid purchase as expired
 
+> Area: answers.
+
 **Found by** an independent check of recorded histories: `history/paid-purchase-refused-as-expired`.
 
 **How it showed.** A paid purchase, sent again after its expiry to a node that had pruned it, got `expired` with `retry: never`.

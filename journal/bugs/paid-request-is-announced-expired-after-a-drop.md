@@ -1,5 +1,7 @@
 # A paid request was announced as expired after a drop, or with `--skip-past`
 
+> Area: index.
+
 **Found by** an independent test of the index, and a review of the design.
 
 **How it showed.** A request was paid while its group's file was missing, and its month was dropped. The endpoint got only `request.expired`. So did one that watched an older request before a new index had its first block.

@@ -1,5 +1,7 @@
 # A node with part of the history did not find its oldest minute's payments by id
 
+> Area: storage.
+
 **Found by** following up a tester's lead. `clients/partial-archive-lacks-a-payment-by-id` shows it.
 
 **How it showed.** An archive had fetched all that the validators had not pruned. It answered `pruned` about a payment whose block it held.

@@ -1,5 +1,7 @@
 # A choked proposer that named itself won the failover against it
 
+> Area: halts.
+
 **Found by** an independent check of clients' histories: `history/passing-over-leaves-a-choked-proposer-its-turn`.
 
 **How it showed.** Of three validators two had just been deposed in turn. The third one's links then lost large packets. Nothing was final for 1.5 s, and the healthy lanes gave late verdicts and refused payments.

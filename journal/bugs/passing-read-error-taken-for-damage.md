@@ -1,5 +1,7 @@
 # A passing read error was taken for damage, and cost sound rows
 
+> Area: storage.
+
 **Found by** an independent reading of the code. `operator/passing-read-error-taken-for-damage` shows the listing, and a test the deletions.
 
 **How it showed.** After a few seconds of I/O errors a validator listed sound rows as damaged, and counted as no holder until it had read everything again.

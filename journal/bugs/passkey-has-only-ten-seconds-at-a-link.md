@@ -1,5 +1,7 @@
 # A passkey had only ten seconds at a link
 
+> Area: clients.
+
 **Found by** an independent test of the SDK.
 
 **How it showed.** A user who took 13 s was told that a link with a week to run had expired.

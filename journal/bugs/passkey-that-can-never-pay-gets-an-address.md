@@ -1,5 +1,7 @@
 # A passkey that could never pay got an address
 
+> Area: clients.
+
 **Found by** an independent test with outside programs.
 
 **How it showed.** With a WebAuthn client that orders its client data otherwise, the address received money, and every payment failed.

@@ -1,5 +1,7 @@
 # The example wallet could never pay again
 
+> Area: clients.
+
 **Found by** an independent test of the SDK.
 
 **How it showed.** A purchase that was left at the prompt for an hour blocked all others with `pruned`.

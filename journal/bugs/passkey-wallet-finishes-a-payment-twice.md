@@ -1,5 +1,7 @@
 # The example wallet finished a payment twice
 
+> Area: clients.
+
 **Found by** an independent test of the SDK.
 
 **How it showed.** "Finish the payment of 3.50" charged a second 3.50 once another tab had finished the first.

@@ -1,5 +1,7 @@
 # Validators served a partial block that no read node could decode
 
+> Area: halts.
+
 **Found by** an independent test of seals.
 
 **How it showed.** An address was frozen, and sent a transfer of nothing, in one partial block. A read node that caught up banned every validator.

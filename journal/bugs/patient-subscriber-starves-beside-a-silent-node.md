@@ -1,5 +1,7 @@
 # A patient subscriber starved beside a silent node
 
+> Area: clients.
+
 **Found by** an independent test of [the fix that caused it](known-new-client-believes-removed-validators.md): `clients/patient-subscriber-starves-beside-a-silent-node`.
 
 **How it showed.** With a patience of 12 s and its second node frozen, a subscriber got one event every 8 s.

@@ -1,5 +1,7 @@
 # A late restart began because its only validator was frozen while it waited for calls
 
+> Area: finality.
+
 **Found by** the simulator's `storm-half-sent-faults`, in 1 of 500 seeds, and shown on real processes by `epochs/paused-holder-begins-a-late-restart`.
 
 **How it showed.** A forced restart kept one validator, and the others had finalized more without it. Its host was frozen for 6 s. It began the restart as it woke, although the others were in reach, and their final payment was undone.

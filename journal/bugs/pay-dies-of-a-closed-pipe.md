@@ -1,5 +1,7 @@
 # kestrel pay died of a closed pipe after paying
 
+> Area: clients.
+
 **Found by** an independent test of the clients: `clients/pay-dies-of-a-closed-pipe`.
 
 **How it showed.** `kestrel pay … | grep -q paid` moved the money and ended with 141.

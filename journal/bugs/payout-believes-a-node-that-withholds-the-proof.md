@@ -1,5 +1,7 @@
 # A payout believed a node that withheld every proof
 
+> Area: clients.
+
 **Found by** an independent test of seals and proofs.
 
 **How it showed.** One node dropped the rows and invented their record. The command said that all were paid, and exited with 0.

@@ -1,5 +1,7 @@
 # A payout called a paid row unpaid
 
+> Area: clients.
+
 **Found by** an independent review of the design.
 
 **How it showed.** In a test, a row that another run had just paid stayed `unpaid`, and the payout failed.

@@ -1,5 +1,7 @@
 # A payout paid again under another form of its id
 
+> Area: clients.
+
 **Found by** an independent test of the clients.
 
 **How it showed.** A retry whose id had decomposed accents, or a trailing carriage return, paid the whole file again.
@@ -13,3 +15,5 @@ Rarer forms are not found, and no list can have them all. Comparing rows would n
 **Cost.** A call that began under such a name is still repeated only by those very bytes. A new payout makes up to four more reads.
 
 **Test.** `TestAPayoutThatBeganUnderADoubtfulIDIsFinishedOnlyUnderThat`, `TestADryRunRefusesWhatCouldPayTwiceOrInPart`, `TestAReferenceInAnotherFormDoesNotRefundAgain` and `TestAStepsReferenceMustHaveOnlyOneForm` in `client`, and their like in the SDK. `TestKnownIssueAPayoutIDInARareFormIsNotFound` is expected to fail.
+
+**What was open at commit 55fcbc4c.** A payout that 0.2.0 began under an id with unusual padding, such as three spaces on each side, pays again under the clean id. Shown by `TestKnownIssueAPayoutIDInARareFormIsNotFound`.

@@ -1,5 +1,7 @@
 # A payout ignored its column of currencies
 
+> Area: clients.
+
 **Found by** an independent test of the clients.
 
 **How it showed.** A row of 400000 JPY was paid in EUR.

@@ -1,5 +1,7 @@
 # A payout read 1.250 € as 1.25
 
+> Area: clients.
+
 **Found by** an independent test of the clients.
 
 **How it showed.** A payroll in whole euros, with commas between its cells, paid 1.25 for `1.250 €`.

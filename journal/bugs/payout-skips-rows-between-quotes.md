@@ -1,5 +1,7 @@
 # A payout left out the rows between two quotation marks
 
+> Area: clients.
+
 **Found by** an independent test of the clients.
 
 **How it showed.** Ditto marks in a column of notes made five rows three, with exit code 0.

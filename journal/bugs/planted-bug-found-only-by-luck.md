@@ -1,5 +1,7 @@
 # The simulator found a planted bug only by luck
 
+> Area: tests.
+
 **Found by** `TestPlantedBugsInTheChangeOfEpochAreFound`, which failed after a change to elections.
 
 **How it showed.** With the check of readiness taken out, none of 1,000 seeds of `storm-checked-changes` halted. The first that did was 1,008.

@@ -1,5 +1,7 @@
 # A loss of power in a network's first blocks halted it
 
+> Area: halts.
+
 **Found by** the simulator's `storm-moves`, in 2 of 1,000 seeds, and shown on real processes by `epochs/power-loss-in-the-first-blocks`.
 
 **How it showed.** All founders came back with their own disks, said that they had no data, and waited for their operators.

@@ -1,5 +1,7 @@
 # A wallet without a login never saw that its transfer was replaced
 
+> Area: answers.
+
 **Found by** an independent test of Ethereum's libraries.
 
 **How it showed.** Two devices used one nonce at private nodes. The loser's `wait()` never returned, in ethers 5 and 6.

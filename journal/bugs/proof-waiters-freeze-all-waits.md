@@ -1,5 +1,7 @@
 # One connection made every wait at a node hang
 
+> Area: strangers.
+
 **Found by** an independent test of hostile input: `input/proof-waiters-freeze-all-waits`.
 
 **How it showed.** A client left 180,000 waits for one proof, and hung up. For minutes no other wait was answered, and the node ignored SIGTERM.

@@ -1,5 +1,7 @@
 # The proofs of epochs outgrew the relay's message, and no new read node could follow
 
+> Area: halts.
+
 **Partly open:** see [the known issues](../../docs/known-issues.md#clients).
 
 **Found by** an independent test of the epochs: `epochs/proofs-of-epochs-outgrow-the-relay`.
@@ -20,3 +22,5 @@ In `TestKnownIssueAChainTwiceAsOldCostsThriceTheBytesToConnect`, a client reads 
 **Cost.** Protocol: earlier builds cannot read a packed list. It is used only once the successions repeat 256 acts, so the messages of any younger chain are unchanged.
 
 **Test.** `TestAMessageHoldsEachActOfTheSuccessionOnce` in `internal/state/replica`. In `internal/node/relay`, `TestAFollowerProvesItsLockInStepsIfItsEpochsOutgrowAnAnswer` and `batches_test.go`. The batches have not been run on real processes. `TestANewReadNodeFollowsAChainWhoseProofsOutgrowAMessage` has a read node get such batches.
+
+**What was open at commit 55fcbc4c.** Clients are slow to connect after very many changes: 5 s after 100 epochs and 60 changes of 40 operators. Shown by `TestKnownIssueAChainTwiceAsOldCostsThriceTheBytesToConnect`.

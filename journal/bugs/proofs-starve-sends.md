@@ -1,5 +1,7 @@
 # Questions with proofs used up a token's rate, and its purchases expired unsent
 
+> Area: load.
+
 **Found by** an independent test of the clients, as a lead: `input/proofs-starve-sends` shows it.
 
 **How it showed.** Of 500 purchases made at once under a token of rate 2,000, 25 expired.

@@ -1,5 +1,7 @@
 # A proxy's page with status 202 passed for an empty bucket
 
+> Area: storage.
+
 **Found by** checking our assumptions against the source of minio-go 7.4.1 and Amazon's API reference.
 
 **How it showed.** In a test, a page with status 202 or 206 gave an empty listing, and a read after a 202 crashed. An answer that a proxy ended early passed for an object that is cut short.

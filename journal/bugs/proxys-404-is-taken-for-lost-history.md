@@ -1,5 +1,7 @@
 # A proxy's 404 was taken for lost history
 
+> Area: storage.
+
 **Found by** an independent test of storage.
 
 **How it showed.** While a proxy answered 404 for a store that was down, final payments were `pruned`, and `verify` exited with 7.

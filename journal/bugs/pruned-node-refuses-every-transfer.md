@@ -1,5 +1,7 @@
 # A node without the whole history refused every transfer that came by `kestrel_send`
 
+> Area: answers.
+
 **Found by** a test of the fixes to the API: `ledger/pruned-node-refuses-every-transfer`.
 
 **How it showed.** Each got `pruned`, with no fault.

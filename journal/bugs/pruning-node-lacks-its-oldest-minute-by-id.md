@@ -1,5 +1,7 @@
 # A pruning validator with a new disk did not find its oldest minute's payments by id
 
+> Area: storage.
+
 **Found by** an independent test of the operator's tools: `operator/pruning-node-lacks-its-oldest-minute-by-id`.
 
 **How it showed.** `kestrel_block` listed a payment that `kestrel_payment` called outside the node's history. The answer was `pruned`, and never a verdict.

@@ -1,5 +1,7 @@
 # Validators pruned blocks that their archive had never got
 
+> Area: storage.
+
 **Found by** a review of who checks for holders: `operator/pruning-outruns-the-archive`.
 
 **How it showed.** The validators pruned, and named an archive. That was down for longer than they retained, and afterwards no node had 40 of the blocks.

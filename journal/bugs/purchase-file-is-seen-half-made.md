@@ -1,5 +1,7 @@
 # A purchase's file could be seen half made
 
+> Area: clients.
+
 **Found by** an independent test of the clients: `clients/purchase-file-is-seen-half-made`.
 
 **How it showed.** Of several runs of `pay --purchase` at once, some found the file empty. One that was killed while saving left a file that failed every later run.

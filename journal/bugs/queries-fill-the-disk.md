@@ -1,5 +1,7 @@
 # Overlapping queries made SQLite's log grow until the disk was full
 
+> Area: index.
+
 **Found by** an independent test of the index (`index/queries-fill-the-disk`).
 
 **How it showed.** Three clients that kept asking for totals made the log grow by 33 MiB a second.

@@ -1,5 +1,7 @@
 # A stranger's questions held up an archive's answers to everybody
 
+> Area: strangers.
+
 **Found by** following up the cost of [an earlier fix](stranger-stops-all-pruning.md): `operator/questions-hold-up-an-archive`.
 
 **How it showed.** One address asked an archive what it holds, on 11,000 connections. Another waited 18 s for the same answer, which is longer than a validator with several archives waits before it gives up pruning.

@@ -1,5 +1,7 @@
 # A limit on the rate of UDP stopped the chain, although TCP was perfect
 
+> Area: halts.
+
 **Found by** an independent test of the fixes to the transport (`history/rationed-udp-still-halts-chain`).
 
 **How it showed.** With 40 datagrams a second allowed between any two validators, nothing became final for over two seconds. With none allowed, the chain ran.

@@ -1,5 +1,7 @@
 # One failed read at a start set sound data aside
 
+> Area: storage.
+
 **Found by** an independent test of disks: `disks/read-error-taken-for-damage`.
 
 **How it showed.** After one I/O error in a volume, a validator called its folder damaged and started empty. With two of three, the chain stayed halted.

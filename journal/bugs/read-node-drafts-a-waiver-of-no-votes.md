@@ -1,5 +1,7 @@
 # The draft of a waiver counted only the first node's votes
 
+> Area: finality.
+
 **Found by** an independent test of the fixes to sealing and recovery.
 
 **How it showed.** With a read node first in `--node`, `act draft waiver` said that 0 of 7 had handed over, although 4 had.

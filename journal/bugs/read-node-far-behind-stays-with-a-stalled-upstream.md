@@ -1,5 +1,7 @@
 # A read node that needed a snapshot stayed with a stalled upstream
 
+> Area: halts.
+
 **Found by** an independent test of the read nodes: `epochs/read-node-far-behind-stays-with-a-stalled-upstream`.
 
 **How it showed.** A new read node began with a seed that had stood still for over 30 s. It stayed stale for up to 10 s beside current neighbours, and threw their snapshots away.

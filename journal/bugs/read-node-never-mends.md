@@ -1,5 +1,7 @@
 # A read node that is no archive never mended a damaged row
 
+> Area: storage.
+
 **Found by** reading the repair of damage: `operator/read-node-never-mends` shows it.
 
 **How it showed.** After one flipped bit, it answered `pruned` about that block until the block was really pruned.

@@ -1,5 +1,7 @@
 # A read node that had missed a forced restart could prove none of its earlier receipts
 
+> Area: clients.
+
 **Found by** an independent test of the clients: `clients/read-node-receipts-unprovable-after-a-forced-restart`.
 
 **How it showed.** A read node was down during a forced restart that lost nothing, and came back by a snapshot. It called its earlier payments final, but both clients left them undecided, and a repeated refund never returned.

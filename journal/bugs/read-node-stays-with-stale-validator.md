@@ -1,5 +1,7 @@
 # A read node stayed with a stale validator that kept up
 
+> Area: halts.
+
 **Found by** an independent check of clients' histories: `history/read-node-stays-with-stale-validator`.
 
 **How it showed.** One validator's syncs took 1.5 s. The read node that followed it was stale in 15 of 15 seconds, although its two other seeds were current.

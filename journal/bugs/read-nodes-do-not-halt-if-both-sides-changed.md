@@ -1,5 +1,7 @@
 # The validators halted on a fork, and their read nodes did not
 
+> Area: finality.
+
 **Found by** an independent test of the epochs: `epochs/read-nodes-do-not-halt-if-both-sides-changed`.
 
 **How it showed.** Both sides of a fork had replaced a key. The read nodes were merely stale, and gave final receipts for both halves of a double spend. One also refused the forced restart.

@@ -1,5 +1,7 @@
 # A record on a read-only volume vouched for a backup of an ended epoch
 
+> Area: finality.
+
 **Found by** the fix of [the same mistake on a full volume](unwritten-record-vouches-for-a-backup.md), which left it open, and shown by `epochs/known-read-only-record-vouches-for-a-backup`. An independent test showed it on a volume that hangs.
 
 **How it showed.** The founders' records were read-only while three validators became seven. Two founders then got backups, and were cut off with the third. The same money was final in epochs 0 and 4.

@@ -1,5 +1,7 @@
 # An endpoint that was added again with a token went on after the token's withdrawal
 
+> Area: index.
+
 **Found by** an independent test of upgrades.
 
 **How it showed.** A shop followed step 6 of the upgrade to 0.2.0. Every message then came twice, and went on coming after its token was withdrawn.

@@ -1,5 +1,7 @@
 # A key that was added again sealed a second side
 
+> Area: finality.
+
 **Found by** an independent test of the fixes to sealing and recovery.
 
 **How it showed.** One key of four ran twice, and sealed with two others. One of those was rebuilt on the other side, removed, and added again with its key. It completed the handover of its former committee, and the same money was sealed twice.

@@ -1,5 +1,7 @@
 # Reading a three-minute history back took longer than `act submit` waits
 
+> Area: tests.
+
 **Found by** `TestRunbook`, in two runs of two on a machine with a load average over 100. The step with that test had failed once in CI, whose log kept only its end.
 No other test of that step failed in those runs, so this is the likely cause, and not a proven one.
 

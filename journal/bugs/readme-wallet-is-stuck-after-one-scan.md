@@ -1,5 +1,7 @@
 # The README's wallet was stuck after one scan
 
+> Area: clients.
+
 **Found by** an independent test of the clients.
 
 **How it showed.** After a scan of another chain's request, or of a code without an amount, the wallet called every scan undecided, and never paid again.

@@ -1,5 +1,7 @@
 # A rebuilt index resumed an endpoint whose token was withdrawn
 
+> Area: index.
+
 **Found by** an independent test of the index's fixes.
 
 **How it showed.** A shop's endpoint from 0.1.0 was paused with its token. When `endpoints` was loaded into a new database, it was sent every payment since the withdrawal.

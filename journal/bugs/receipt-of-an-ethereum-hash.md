@@ -1,5 +1,7 @@
 # `kestrel receipt` called an Ethereum hash undecided
 
+> Area: answers.
+
 **Found by** an independent test of the ledger, as a lead.
 
 **How it showed.** It exited with 5 and advised asking again, which could never succeed.

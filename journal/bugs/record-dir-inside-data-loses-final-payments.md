@@ -1,5 +1,7 @@
 # A `record-dir` inside `data` protected nothing
 
+> Area: finality.
+
 **Found by** an independent test of the core.
 
 **How it showed.** The records went back with snapshots of the data, and `resume` undid sealed payments.

@@ -1,5 +1,7 @@
 # One start without its record made a sound disk empty for good
 
+> Area: halts.
+
 **Found by** an independent test of the fixes to rejoining (`epochs/record-put-back-leaves-disk-empty`).
 
 **How it showed.** Most validators started once without their records. With the records put back, they still said that they had no data.

@@ -1,5 +1,7 @@
 # The audit's recorder was slow to give up a dead connection
 
+> Area: tests.
+
 **Found by** `TestASilentStreamIsAFindingOnlyIfItsNodeStayedInReach`, which failed twice on a busy machine.
 
 **How it showed.** After a loss of power, streams "stopped" some seconds before the end of the run.

@@ -1,5 +1,7 @@
 # A guardian's recovery fell due in a halt
 
+> Area: ledger.
+
 **Found by** an independent test of the ledger, from reading the code. It was a known issue.
 
 **How it showed.** A guardian began a recovery, and the chain halted or ended. In the first block afterwards the guardian's key had the account, although its owner had had no block in which to object.

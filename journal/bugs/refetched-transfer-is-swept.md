@@ -1,5 +1,7 @@
 # A transfer that was fetched again could vanish from the index
 
+> Area: storage.
+
 **Found by** an independent test of disks, as a lead from reading the code. Only the test shows it.
 
 **How it showed.** A node pruned many blocks with Ethereum transfers, and its `retain` was raised at once. When it had its whole history back, it called a final transfer pending.

@@ -1,5 +1,7 @@
 # A login at an index went by the device's clock
 
+> Area: clients.
+
 **Found by** an independent test of the SDK.
 
 **How it showed.** A till that was 13 hours behind could sell, but not refund.

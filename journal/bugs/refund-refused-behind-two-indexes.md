@@ -1,5 +1,7 @@
 # A refund was refused for good where the index merely could not know
 
+> Area: index.
+
 **Found by** an independent test of the clients: `leads-clients/refund-refused-behind-two-indexes` and `leads-clients/known-not-refundable-when-the-index-cannot-know`.
 
 **How it showed.** A final sale was `not_refundable` behind a proxy over two indexes of which one was stale, and at an index that began after the sale or lacked the shop.

@@ -1,5 +1,7 @@
 # A refund said "Refunded" and moved nothing, if its reference was not UTF-8
 
+> Area: clients.
+
 **Found by** an independent test of the clients: `leads-clients/refund-with-non-utf8-reference-moves-nothing`.
 
 **How it showed.** Two refunds with different names in a legacy encoding both exited with 0, and only one was paid.

@@ -1,5 +1,7 @@
 # A trickle of refunds made an index fall behind for good
 
+> Area: index.
+
 **Found by** an independent test of the index: `clients/refunds-stall-an-index-with-a-distant-database`.
 
 **How it showed.** With PostgreSQL 30 ms away, and one payment in each partial block that claimed to be a refund, the index was 6 s behind after 40 s.

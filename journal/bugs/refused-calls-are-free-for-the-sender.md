@@ -1,5 +1,7 @@
 # Calls that were refused cost their sender nothing
 
+> Area: strangers.
+
 **Found by** an independent test of hostile input: `input/refused-calls-are-free-for-the-sender`.
 
 **How it showed.** One address within the public limits sent batches of `[1,1,1,...]`, and the read node went stale and lost half of another client's payments.

@@ -1,5 +1,7 @@
 # One address's refused connections closed everybody's
 
+> Area: strangers.
+
 **Found by** an independent test of the API.
 
 **How it showed.** While one address held 512 refused connections and went on connecting, about 270 of 300 connections from another were closed without an answer.

@@ -1,5 +1,7 @@
 # Sends that took no place filled the window, and the lane refused its shoppers
 
+> Area: load.
+
 **Found by** an independent check of clients' histories: `history/refused-sends-fill-the-window`.
 
 **How it showed.** A stranger with no account sent one well-signed purchase, whose expiry was too far off, 20,000 times a second. The lane refused a third of its other payments, with processors to spare.

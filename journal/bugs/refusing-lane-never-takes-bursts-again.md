@@ -1,5 +1,7 @@
 # After one large burst, a lane refused ordinary bursts for as long as they came
 
+> Area: load.
+
 **Found by** an independent check of clients' histories: `history/refusing-lane-never-takes-bursts-again`.
 
 **How it showed.** A gateway sent 500 payments to one lane every 700 ms, and all were accepted. After one burst of 4,000, about 300 of each 500 were refused, and a sixth of the lane's shoppers, without end.

@@ -1,5 +1,7 @@
 # A consent began a restart for the second time
 
+> Area: finality.
+
 **Found by** an independent test of the fixes to sealing and recovery.
 
 **How it showed.** A restart gave a validator a new key. That one consented, and stayed cut off. The others finalized payments, and lost their disks. When the link healed, the chain went on from the restart's base, without any order.

@@ -1,5 +1,7 @@
 # 0.2.0 called an ended folder damaged, and set its history aside
 
+> Area: storage.
+
 **Found by** an independent test of the operator's tools.
 
 **How it showed.** An archive of a chain in version 3 learnt of a successor in version 4, and was rolled back. 0.2.0's `verify` exited with 7, and its node began on an empty folder.

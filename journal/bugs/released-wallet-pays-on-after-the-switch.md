@@ -1,5 +1,7 @@
 # A wallet of 0.2.0 went on paying after the switch
 
+> Area: clients.
+
 **Found by** an independent test of upgrades.
 
 **How it showed.** On a connection from before the switch to version 4, each new sale took the money, and only then failed as too old.

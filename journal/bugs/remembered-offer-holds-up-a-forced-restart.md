@@ -1,5 +1,7 @@
 # A lock that a read node had shown kept a forced restart from beginning
 
+> Area: halts.
+
 **Found by** an independent test of [the fix that caused it](copies-forget-a-proven-read-node.md): `epochs/remembered-offer-holds-up-a-forced-restart` and `epochs/linked-read-node-holds-up-a-forced-restart`.
 
 **How it showed.** Three validators of five were gone, and the others had rebooted. A read node showed them a later lock, which they could not take without a majority. The operators signed a restart that accepted the loss, but it never began.

@@ -1,5 +1,7 @@
 # A removal in a chain's first second was refused as losing history
 
+> Area: storage.
+
 **Found by** a run of `epochs/lane-dead-after-stand-in`, whose set-up it broke. `operator/removal-refused-in-first-second` shows it.
 
 **How it showed.** With no fault, an act was refused with `it could lose history`.

@@ -1,5 +1,7 @@
 # A validator that missed its own removal could not hand the sealing over
 
+> Area: halts.
+
 **Found by** an independent test of recovery.
 
 **How it showed.** One of three was restarted just as it was removed. It ran, and sealing stayed paused.

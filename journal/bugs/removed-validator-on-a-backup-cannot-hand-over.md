@@ -1,5 +1,7 @@
 # A removed validator on an old disk never handed over
 
+> Area: halts.
+
 **Found by** an independent test of the fixes.
 
 **How it showed.** One of three was removed while it was down, and came back on a backup with its note. Only a waiver let the chain seal again.

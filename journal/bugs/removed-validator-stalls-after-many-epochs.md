@@ -1,5 +1,7 @@
 # A removed validator's handovers got stuck after many epochs
 
+> Area: halts.
+
 **Found by** an independent test of the core.
 
 **How it showed.** One of three validators was down during ten changes, or lost its disk after twenty. It was removed, and started again to hand over. Sealing never resumed.

@@ -1,5 +1,7 @@
 # Replacing the validators by the runbook lost the old final blocks
 
+> Area: storage.
+
 **Found by** independent tests of the operator's tools and of epochs: `operator/removed-validators-take-history` and `epochs/replacing-validators-loses-history`.
 
 **How it showed.** Three founders were replaced with no fault, each step waiting for `kestrel status`. Afterwards no validator had the first blocks, and none could fetch them.

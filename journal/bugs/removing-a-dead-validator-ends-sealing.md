@@ -1,5 +1,7 @@
 # Sealing ends for good if a dead validator is removed while another is on a new host
 
+> Area: halts.
+
 **Found by** an independent test of the fixes.
 
 **How it showed.** Of four validators, one was gone and one had lost its note. After the removal, the handover stayed at two votes, and `act draft waiver` refused.

@@ -1,5 +1,7 @@
 # A node refused bytes that it had passed on, once eight slots had gone by
 
+> Area: answers.
+
 **Found by** an independent test of [an earlier fix](repeat-is-refused-while-in-flight.md): `clients/repeat-is-refused-after-eight-slots`.
 
 **How it showed.** A read node passed a payment on, the way to the lane stalled, and the answer was `outcome_unknown`. Six seconds later the same bytes got `cut_off` with the scope `send`. The way recovered, and the payment became final.

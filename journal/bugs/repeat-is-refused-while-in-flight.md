@@ -1,5 +1,7 @@
 # A node refused bytes that it had itself passed on
 
+> Area: answers.
+
 **Found by** a comparison of the documents with the earlier promise that a refused send never takes effect: `clients/repeat-is-refused-while-in-flight`.
 
 **How it showed.** A read node passed a payment on, and lost its upstream. The same bytes came again, as from a proxy that has missed the answer. The node said `cut_off` with the scope `send`, and the payment became final.

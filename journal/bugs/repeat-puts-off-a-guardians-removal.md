@@ -1,5 +1,7 @@
 # Repeating a guardian's removal put it off
 
+> Area: ledger.
+
 **Found by** an independent test of the ledger, from reading the code.
 
 **How it showed.** On a stopped account, each repeat of `key guardian --none` began the delay again, although the command is meant to be safe to repeat.

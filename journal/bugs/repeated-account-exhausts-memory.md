@@ -1,5 +1,7 @@
 # A repeated account exhausted a node's memory
 
+> Area: strangers.
+
 **Found by** an independent test of the API.
 
 **How it showed.** About 3,000 subscriptions that each named one account 10,000 times held 2.7 GiB.

@@ -1,5 +1,7 @@
 # A repeated capture was called expired, although it had been made
 
+> Area: clients.
+
 **Since version 5** a declined capture is safe: see [fences](../fences.md).
 
 **Found by** an independent test of the clients.

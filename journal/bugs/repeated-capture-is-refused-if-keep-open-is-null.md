@@ -1,5 +1,7 @@
 # A capture with `keepOpen: null` could not be repeated
 
+> Area: clients.
+
 **Found by** an independent test of the SDK.
 
 **How it showed.** It took the money, and its repeat threw `HoldClosedError`. With `"false"` the rest stayed held.

@@ -1,5 +1,7 @@
 # A repeated capture exited as a decline
 
+> Area: answers.
+
 **Found by** an independent test of the clients.
 
 **How it showed.** With an index that lacked the account, the repeat of a capture that had taken the money exited with 3.

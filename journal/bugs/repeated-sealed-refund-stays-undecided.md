@@ -1,5 +1,7 @@
 # A repeated refund or capture at `sealed` stayed undecided
 
+> Area: clients.
+
 **Found by** an independent test of the clients.
 
 **How it showed.** Once the nodes had pruned it, every repeat exited with 5.

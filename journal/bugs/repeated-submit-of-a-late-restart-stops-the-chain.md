@@ -1,5 +1,7 @@
 # Submitting a late restart again stopped the healthy majority
 
+> Area: finality.
+
 **Found by** an independent test of restarts, with `epochs/repeated-submit-of-a-late-restart-stops-the-chain`.
 
 **How it showed.** The holder said that it would not begin the restart. The operator repeated `act submit` and named all validators. It reported success, and the three that had gone on were abandoned.

@@ -1,5 +1,7 @@
 # `act submit` called a new draft safe after the issue's replacement had taken effect
 
+> Area: answers.
+
 **Found by** a test that followed the leads in the core: `leads-core/replaced-issue-is-issued-twice`.
 
 **How it showed.** An issue was refused, and replaced with `--from-version` as advised. One of the two took effect. For the other, `submit` said that it was safe to draft again, and the money was issued twice.

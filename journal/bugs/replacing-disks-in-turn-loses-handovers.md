@@ -1,5 +1,7 @@
 # Replacing all disks in turn lost old handovers
 
+> Area: halts.
+
 **Found by** an independent test of the core.
 
 **How it showed.** After 62 epochs and two retired keys, the disks of four validators were replaced one by one, with every check of the manual. Each passed while it still lacked about 30 handovers. After the last, nobody had them, and sealing stopped.

@@ -1,5 +1,7 @@
 # One shop's replay stalled the index
 
+> Area: index.
+
 **Found by** an independent test of the index (`index/replay-stalls-index`).
 
 **How it showed.** Replaying one message by date stopped the index for 2.3 s, since other shops had 2.6 million in that period.

@@ -1,5 +1,7 @@
 # In a successor, `request.paid` gave a wrong block and seq
 
+> Area: index.
+
 **Found by** an independent test of the index.
 
 **How it showed.** The ended chain's length was added to both.

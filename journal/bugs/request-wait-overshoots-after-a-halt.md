@@ -1,5 +1,7 @@
 # After a halt, a paid request was called pruned at a node that held its minute
 
+> Area: clients.
+
 **Found by** an independent test of the clients: `clients/request-wait-overshoots-after-a-halt`.
 
 **How it showed.** `kestrel receipt URI` confirmed a request before a halt, and ended as `pruned` after it, with the same history.

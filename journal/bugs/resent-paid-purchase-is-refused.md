@@ -1,5 +1,7 @@
 # A paid purchase that was sent again was refused instead of getting its receipt
 
+> Area: answers.
+
 **Found by** an independent test that followed up leads in the core: `leads-core/resent-paid-purchase-is-refused`.
 
 **How it showed.** After its lane's validator had been removed, or a cap lowered, the same bytes got `cut_off` or `overflow`.

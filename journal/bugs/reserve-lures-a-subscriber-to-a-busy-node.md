@@ -1,5 +1,7 @@
 # After a forced restart, a subscriber keeps leaving an idle node for a busy one
 
+> Area: clients.
+
 This is [a known issue](../../docs/known-issues.md#clients), and a cost of [a fix for a wrong answer](hogged-token-hides-a-restart.md). `clients/reserve-lures-a-subscriber-to-a-busy-node` shows it.
 
 **Found by** an independent test of that fix.

@@ -1,5 +1,7 @@
 # A subscription skipped payments that a node in reach still had
 
+> Area: clients.
+
 **Found by** an independent test of the clients: `clients/reset-though-a-node-has-the-history` and `leads-clients/pruned-ends-a-call-after-an-outage`.
 
 **How it showed.** A shop listed a read node and an archive. After its own network had been down, it was told of a gap by the read node, and never asked the archive. A wait for a paid purchase ended as `pruned` in the same way.

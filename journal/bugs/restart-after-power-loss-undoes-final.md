@@ -1,5 +1,7 @@
 # A restart undid final payments that the validators it kept had voted for
 
+> Area: finality.
+
 **Found by** an independent test of restarts and forks: `epochs/restart-after-power-loss-undoes-final` and `epochs/restart-undoes-what-kept-validators-hold`.
 
 **How it showed.** A validator called a block final, and was then lost before the others had counted the votes. The survivors held the block on their disks. The operators restarted the chain, and the block was replaced.

@@ -1,5 +1,7 @@
 # A restart's draft took an archive on a fork's shorter side for a holder
 
+> Area: storage.
+
 **Found by** reading [the previous fix](restart-counts-an-undone-archive-as-holder.md), and shown by `epochs/restart-counts-a-losing-archive-as-holder`.
 
 **How it showed.** An archive had 45 blocks of a fork's losing side, and the validator that stayed kept the other side's from 37 on. A draft that named both neither refused nor warned. Afterwards only a removed validator's folder had the block of a final payment.

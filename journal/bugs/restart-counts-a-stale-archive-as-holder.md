@@ -1,5 +1,7 @@
 # A restart's draft took an archive that was behind for the holder of everything
 
+> Area: storage.
+
 **Found by** an independent test of the operator's tools: `operator/restart-counts-a-stale-archive-as-holder`.
 
 **How it showed.** An archive ended at block 6, and the validators that stayed began at block 21. The draft neither refused nor warned, and after the restart only a removed validator's folder had the blocks between.

@@ -1,5 +1,7 @@
 # A restart's draft took an archive on an undone branch for a holder
 
+> Area: storage.
+
 **Found by** an independent test of the operator's tools: `operator/restart-counts-an-undone-archive-as-holder`.
 
 **How it showed.** An archive held 100 blocks that a forced restart had undone, and never heard of that. A second draft named it, and neither refused nor warned. Afterwards only a removed validator's folder had a final payment.

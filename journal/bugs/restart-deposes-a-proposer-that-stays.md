@@ -1,5 +1,7 @@
 # On slow disks, a validator that started deposed the proposer
 
+> Area: load.
+
 **Found by** an independent check of clients' histories: `history/restart-deposes-a-proposer-that-stays`.
 
 **How it showed.** With syncs of 250 ms, 10 of 15 restarts of a validator that did not propose caused a failover, and verdicts of up to 2 s.

@@ -1,5 +1,7 @@
 # The draft of a restart counted missing payments as held
 
+> Area: storage.
+
 **Found by** an independent test of the operator's tools, with the script `operator/restart-draft-counts-missing-payments-as-held`.
 
 **How it showed.** A validator had caught up in brief when the other two died. A restart that kept only that one was drafted with no flag and no warning, although only the others' folders had the signed payments of 16 blocks.

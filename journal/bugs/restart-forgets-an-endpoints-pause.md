@@ -1,5 +1,7 @@
 # A restart forgot 410 and `Retry-After`
 
+> Area: index.
+
 **Found by** an independent reading of the index.
 
 **How it showed.** An endpoint that had answered 410, or asked for ten minutes, was called again as soon as the index restarted.

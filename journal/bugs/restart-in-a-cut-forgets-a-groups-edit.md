@@ -1,5 +1,7 @@
 # An index that restarted while cut off forgot when a group was edited
 
+> Area: index.
+
 **Found by** an independent test of [an earlier fix](restart-tells-a-group-a-newcomers-past.md).
 
 **How it showed.** A group was edited while the index had no node, and 8 s later the index was restarted. The endpoint missed a leaver's earlier sale, and heard of a newcomer's.

@@ -1,5 +1,7 @@
 # The submitter's key was deleted before a restart was safe
 
+> Area: halts.
+
 **Found by** an independent test of recovery.
 
 **How it showed.** Only the removed validator took the proof. `act submit` exited with 0, so the documented line deleted the key.

@@ -1,5 +1,7 @@
 # A peer's restart made a healthy proposer take itself for choked
 
+> Area: halts.
+
 **Found by** an independent test of the core: `history/restart-marks-proposer-choked`, which shows it by chance.
 
 **How it showed.** After a peer had restarted, a healthy proposer sometimes logged that its sub-blocks reached nobody, and [gave up its turns](one-bad-uplink-halts-chain.md) for 10 s.

@@ -1,5 +1,7 @@
 # A restart removed the last holder of the history without a word
 
+> Area: storage.
+
 **Found by** a review of what the check on removals leaves out: `operator/restart-removes-the-last-holder`.
 
 **How it showed.** A forced restart removed the only validator that had block 1. The runbook told its operator to make sure that it never ran again, and not how to save its blocks.

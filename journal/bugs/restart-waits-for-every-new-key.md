@@ -1,5 +1,7 @@
 # A restart waited for a new key that never ran
 
+> Area: halts.
+
 **Found by** an independent test of recovery.
 
 **How it showed.** Four healthy validators of five stood for good.

@@ -1,5 +1,7 @@
 # An archive let validators prune what it had not read back
 
+> Area: storage.
+
 **Found by** a review of who checks for holders: `operator/restarted-archive-vouches-unread`.
 
 **How it showed.** An archive's signed payments were damaged while it was stopped. After its start it vouched for them at once, and the validators pruned theirs before it had found the damage. Then no node had them.

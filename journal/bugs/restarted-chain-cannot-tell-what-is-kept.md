@@ -1,5 +1,7 @@
 # A chain that had been restarted could not tell what its successor kept
 
+> Area: finality.
+
 **Found by** an independent test of recovery.
 
 **How it showed.** Read nodes never reached the base, and the exported folder hid the epoch of its own proofs.

@@ -1,5 +1,7 @@
 # A newcomer that restarted before its first vote did not seal
 
+> Area: halts.
+
 **Found by** an independent test of the core.
 
 **How it showed.** Of four validators one was dead. A fifth was added, and restarted just after the act. It voted but never pledged, so nothing was sealed.

@@ -1,5 +1,7 @@
 # A halted validator that had been started again no longer halted its read nodes
 
+> Area: finality.
+
 **Found by** an independent test of [a fix](read-nodes-do-not-halt-if-both-sides-changed.md): `epochs/restarted-validators-do-not-halt-their-read-nodes`.
 
 **How it showed.** Both sides had changed their validators, and halted while their read nodes were cut off. After a start of the validators, the read nodes gave final receipts for both halves of a double spend.

@@ -1,5 +1,7 @@
 # After a restore, a revoked payment stayed announced
 
+> Area: index.
+
 **Found by** the project's manual, which advised shops to reconcile.
 
 **How it showed.** An endpoint heard of a provisional payment, the database went back to a backup, and the chain revoked the payment. No `payment.revoked` came.

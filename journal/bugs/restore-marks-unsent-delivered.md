@@ -1,5 +1,7 @@
 # After a restore, webhooks that were never sent were marked delivered
 
+> Area: index.
+
 **Found by** an independent test of the index (`index/restore-marks-unsent-delivered`), and again with another trigger by one that followed its leads (`leads-clients/restore-after-a-revocation-loses-webhooks`).
 
 **How it showed.** The database was restored under a running index while a shop's webhooks were in flight. Up to 96 of its 300 final payments never reached it, and were listed as delivered.

@@ -1,5 +1,7 @@
 # A restore under another name lost a revocation
 
+> Area: index.
+
 **Found by** an independent reading of [an earlier fix](restore-loses-a-revocation.md).
 
 **How it showed.** In a test that restores a backup to another location, a revoked payment stayed `payment.received` at the shop.

@@ -1,5 +1,7 @@
 # Restoring a backup erased a validator's note of its pledges
 
+> Area: finality.
+
 **Found by** an independent test of the fixes to seals.
 
 **How it showed.** One key of four ran twice, and sealed a payment with two honest validators. Both were restored from backups on their own hosts, joined the other side, and sealed the same money again.

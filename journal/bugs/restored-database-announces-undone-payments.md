@@ -1,5 +1,7 @@
 # A database restored under a running index announced an undone payment
 
+> Area: index.
+
 **Found by** an independent test of the index: `clients/restored-database-announces-undone-payments`.
 
 **How it showed.** After a forced restart the operator gave the index a new database, and then restored a backup under it to get the endpoints back. The index sent a final webhook for an undone payment, and said `conflict` just afterwards.

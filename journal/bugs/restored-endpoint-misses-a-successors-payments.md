@@ -1,5 +1,7 @@
 # A restored endpoint missed a successor's first payments
 
+> Area: index.
+
 **Found by** an independent test of the operator's procedures.
 
 **How it showed.** An endpoint was added in a tail that the successor did not keep, and was loaded from a backup after the adoption. It heard nothing for as long as that tail had lasted.

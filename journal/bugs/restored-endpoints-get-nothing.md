@@ -1,5 +1,7 @@
 # Endpoints that were restored from a backup never got a webhook
 
+> Area: index.
+
 **Found by** an independent test of the index (`index/restored-endpoints-get-nothing`).
 
 **How it showed.** The runbook's backup of `endpoints` was loaded into a new database. The endpoints were listed, and no payment got a message.

@@ -1,5 +1,7 @@
 # After a restart, `resume` went on without the only validator that had the final payments
 
+> Area: finality.
+
 **Found by** an independent test of the fixes.
 
 **How it showed.** The two kept validators came back from images of just after the restart. `resume` did not wait for the third, which had a new key.

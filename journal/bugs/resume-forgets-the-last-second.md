@@ -1,5 +1,7 @@
 # `resume` undid a payment of the last second before an outage
 
+> Area: finality.
+
 **Found by** an independent test of recovery.
 
 **How it showed.** Two of three validators finalized a payment and then got backups. `resume` went on from the third, although every `record-dir` was intact.

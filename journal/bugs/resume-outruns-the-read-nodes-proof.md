@@ -1,5 +1,7 @@
 # `resume` came before the read node's proof
 
+> Area: finality.
+
 **Found by** an independent test of the fixes.
 
 **How it showed.** A script started three restored validators and resumed them at once. They forked from their running read node.

@@ -1,5 +1,7 @@
 # `retain = 720.0` meant 720 nanoseconds
 
+> Area: storage.
+
 **Found by** an independent test of the operator's tools: `operator/retain-decimal-is-nanoseconds`.
 
 **How it showed.** A validator with that line in its settings started without a word, and pruned its history.

@@ -1,5 +1,7 @@
 # One call with retired keys halted a healthy chain
 
+> Area: strangers.
+
 **Found by** an independent test of [a fix](read-nodes-do-not-halt-if-both-sides-changed.md), before any release: `epochs/retired-keys-halt-a-healthy-chain`.
 
 **How it showed.** A stranger with a past committee's retired keys signed a false base for the operators' true act, and showed a true lock of the chain as that side's. Every node halted.

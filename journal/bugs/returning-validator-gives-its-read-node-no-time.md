@@ -1,5 +1,7 @@
 # A validator that returned from a cut gave its read node no time
 
+> Area: finality.
+
 **Found by** an independent test of the fixes to rejoining: `epochs/returning-validator-gives-its-read-node-no-time`.
 
 **How it showed.** Three disks of four were lost, and one was replaced with a backup. The fourth validator met that one, was cut off for 9 s, and returned. The chain resumed at once, without a final payment on a read node that linked 2.5 s later.

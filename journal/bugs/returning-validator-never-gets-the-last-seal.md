@@ -1,5 +1,7 @@
 # A validator that returned while sealing was paused never got the last seal
 
+> Area: halts.
+
 **Found by** an independent test of the fixes.
 
 **How it showed.** It was current, and called block 10 the latest sealed one, where its peers had block 30.

@@ -1,5 +1,7 @@
 # A revoked key's guardian took the account
 
+> Area: ledger.
+
 **Found by** an independent test of the clients.
 
 **How it showed.** A stolen owner key named a guardian during a stop. The owner revoked the key in time, and that guardian still took office and recovered the account.

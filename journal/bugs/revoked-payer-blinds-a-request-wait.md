@@ -1,5 +1,7 @@
 # After one revoked tap, a till ignored another payer's final payment
 
+> Area: clients.
+
 **Found by** an independent test of the clients: `clients/revoked-payer-blinds-a-request-wait`.
 
 **How it showed.** One payment of a request was shown and revoked, and somebody else then paid it. The till's wait returned only when the first purchase had expired.

@@ -1,5 +1,7 @@
 # 0.1.0 took sound disks for old copies after a rollback
 
+> Area: halts.
+
 **Found by** an independent test of upgrades.
 
 **How it showed.** Validators that went back together stayed halted.

@@ -1,5 +1,7 @@
 # Going back to 0.1.0 and to backups lost final payments
 
+> Area: finality.
+
 **Found by** an independent test of upgrades.
 
 **How it showed.** The chain resumed by itself from the copies of before the upgrade.

@@ -1,5 +1,7 @@
 # Validators cannot be upgraded one at a time from an earlier build
 
+> Area: halts.
+
 **Still open.** Only the documents were mended.
 
 **Found by** an independent test of the operators' tools: `operator/rolling-upgrade-never-links`.

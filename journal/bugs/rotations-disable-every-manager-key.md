@@ -1,5 +1,7 @@
 # After 64 rotations of the owner key, no manager could add a key
 
+> Area: ledger.
+
 **Found by** an independent test of version 4's origins, before their release.
 
 **How it showed.** On an account with two keys, a key with `manage` was told that an account can have only 64.

@@ -1,5 +1,7 @@
 # A thief's rotations pushed the stolen key out of an origin
 
+> Area: ledger.
+
 **Found by** an independent test of version 4's origins, before their release.
 
 **How it showed.** A thief rotated a stolen owner key 63 times, and authorized it again. It added a key and revoked itself. The new key added a paying key and a guardian, which both outlived the owner's revocation of the stolen key.

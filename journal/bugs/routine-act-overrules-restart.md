@@ -1,5 +1,7 @@
 # Any routine act could be replayed to the removed validators, who then ignored the restart
 
+> Area: finality.
+
 **Found by** an independent test of restarts and forks: `epochs/routine-act-overrules-restart`.
 
 **How it showed.** After a restart into epoch 8 the operators changed keys, in epoch 9. Sent to the removed validators, the same act took them from epoch 0 to 9, and they ignored the restart for good.

@@ -1,5 +1,7 @@
 # A saved row that was damaged after its move to a volume was lost
 
+> Area: storage.
+
 **Found by** the seeded test that damages an archive's files and objects.
 
 **How it showed.** A row was saved while it lay in the database, then moved to a volume, and damaged there before the next save. The archive never got it back.

@@ -1,5 +1,7 @@
 # The runbook set `join` twice
 
+> Area: answers.
+
 **Found by** an independent test of the operator's tools, as a lead from reading.
 
 **How it showed.** "Start the rebuilt validators" appended `join = true`. On a validator that had itself been added later the file then had the key twice, which is not valid TOML.

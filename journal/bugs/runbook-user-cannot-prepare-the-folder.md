@@ -1,5 +1,7 @@
 # The first start failed on a host that was prepared as the runbook says
 
+> Area: halts.
+
 **Found by** an independent test of the operators' tools: `operator/runbook-user-cannot-prepare-the-folder`.
 
 **How it showed.** `disk init` could not make `/var/lib/kestrel`.

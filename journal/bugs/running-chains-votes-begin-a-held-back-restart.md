@@ -1,5 +1,7 @@
 # Votes of the running chain passed for the beginning of a restart that was held back
 
+> Area: finality.
+
 **Partly open,** for chains in version 1 of the protocol: see [the known issues](../../docs/known-issues.md#halts).
 
 **Found by** reading [an earlier fix](held-back-restart-stops-a-chain-that-reached-its-epoch.md), and shown by `epochs/running-chains-votes-begin-a-held-back-restart`.

@@ -1,5 +1,7 @@
 # A save held every segment open
 
+> Area: storage.
+
 **Found by** an independent reading of the storage code.
 
 **How it showed.** With a low limit on open files, saves failed. A ledger can have 16,000 segments, and a node leaves 2,500 files to its store.

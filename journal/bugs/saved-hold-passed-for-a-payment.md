@@ -1,5 +1,7 @@
 # A saved hold passed for a plain payment
 
+> Area: clients.
+
 **Found by** an independent test of the clients.
 
 **How it showed.** `pay --to X --amount 5 --purchase FILE` exited with 0 although the file had a hold.

@@ -1,5 +1,7 @@
 # An index of some accounts said no about the others
 
+> Area: index.
+
 **Found by** an independent test of the clients.
 
 **How it showed.** With `--accounts` or `--share`, others' final payments and open holds were `not_found`. A group's new member outside the index got webhooks only for sales to customers inside it, and nothing warned.

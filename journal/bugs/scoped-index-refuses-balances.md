@@ -1,5 +1,7 @@
 # An index of some accounts refused every final balance
 
+> Area: index.
+
 **Found by** an independent test of the clients and connectors (`clients/scoped-index-refuses-balances`).
 
 **How it showed.** On a healthy chain, 50 of 50 final balances and 10 of 50 others were refused as `behind`.

@@ -1,5 +1,7 @@
 # An index of some accounts gave wrong hashes for blocks
 
+> Area: index.
+
 **Found by** an independent test of the index (`index/scoped-index-wrong-block-hash`).
 
 **How it showed.** For 8 of 10 final blocks it gave another hash, and fewer parts, than the chain had.

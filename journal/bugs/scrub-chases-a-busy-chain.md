@@ -1,5 +1,7 @@
 # The search for damage could chase a busy chain for ever
 
+> Area: storage.
+
 **Found by** a review of the fixes that make a node read its history back before it [vouches for it](restarted-archive-vouches-unread.md). It has no script, and was not seen on real processes.
 
 **How it showed.** In a test of the store, a scrub never left a table that grew faster than it read. A busy node takes ten steps a second, each of about 1 MiB or at most 64 rows of history.

@@ -1,5 +1,7 @@
 # The scrub could wait at a bad sector for ever
 
+> Area: storage.
+
 **Found by** an independent test of [an earlier fix](scrub-stops-the-node-at-a-bad-sector.md), with the script `operator/scrub-never-reports-a-bad-sector`.
 
 **How it showed.** With a lasting I/O error just after the end of a table that grows, the node logged nothing, and no later table was scrubbed.

@@ -1,5 +1,7 @@
 # The scrub stopped a node at a bad sector in the database
 
+> Area: storage.
+
 **Found by** an independent test of damaged disks, by reading, beside the script `operator/known-bad-sector-in-a-table`.
 
 **How it showed.** In a test, an I/O error in a block of `rows/` that nobody else needed made the store fail. A node would have exited after each start.

@@ -1,5 +1,7 @@
 # The SDK's unread events exhausted its heap
 
+> Area: clients.
+
 **Found by** an independent test of the clients: `leads-clients/sdk-backlog-exhausts-the-heap`.
 
 **How it showed.** A subscriber to all receipts stalled while it caught up, and died in a heap of 128 MB.

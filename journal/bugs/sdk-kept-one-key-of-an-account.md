@@ -1,5 +1,7 @@
 # The SDK read an account only with its last key
 
+> Area: clients.
+
 **Found by** an independent test of the SDK.
 
 **How it showed.** Once that key was revoked, a balance was `forbidden`, although the owner's key was given too.

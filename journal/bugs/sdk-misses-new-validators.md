@@ -1,5 +1,7 @@
 # Clients went on signing for dead or removed lanes
 
+> Area: clients.
+
 **Found by** an independent test of the clients: `clients/sdk-misses-new-validators` and `clients/read-node-clients-keep-a-dead-lane`.
 
 **How it showed.** Every payment walked through dead lanes first, for as long as those were down. An idle SDK client whose validators had all been replaced could not pay at all, and got no verdict.

@@ -1,5 +1,7 @@
 # The SDK printed the token of a mistyped URL
 
+> Area: clients.
+
 **Found by** an independent test of the clients: `clients/sdk-prints-the-token-of-a-mistyped-url`.
 
 **How it showed.** `http://x:TOKEN@127.0.0.256:7400` gave "Invalid URL", followed by the whole of it. Of two URLs in one string, the second kept its token.

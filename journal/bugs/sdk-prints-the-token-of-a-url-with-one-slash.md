@@ -1,5 +1,7 @@
 # More mistyped URLs showed their token
 
+> Area: clients.
+
 **Found by** an independent test of the clients: `clients/sdk-prints-the-token-of-a-url-with-one-slash`.
 
 **How it showed.** The SDK's errors quoted the token of `http:/x:TOKEN@host`, and an index's token that had a second line. Without the `@`, the commands did too.

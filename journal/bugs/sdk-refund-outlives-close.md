@@ -1,5 +1,7 @@
 # A refund went on after its client was closed
 
+> Area: clients.
+
 **Found by** an independent test of the clients: `clients/sdk-refund-outlives-close`.
 
 **How it showed.** A refund that waited for an index kept polling after `close()`, so the process never ended.

@@ -1,5 +1,7 @@
 # The SDK's refund never returned if its reference was too long
 
+> Area: clients.
+
 **Found by** an independent test of the clients: `clients/sdk-refund-with-long-reference-hangs`.
 
 **How it showed.** It retried for ever, and marked healthy nodes as silent.

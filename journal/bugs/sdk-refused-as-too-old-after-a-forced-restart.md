@@ -1,5 +1,7 @@
 # Nodes refused this build's SDK as too old, after a forced restart
 
+> Area: clients.
+
 **Found by** an independent test of the clients: `clients/sdk-refused-as-too-old-after-a-forced-restart`.
 
 **How it showed.** A chain in version 2 had a forced restart, and then another epoch. For each payment from before the restart the SDK was undecided, and the example shop exited without serving the paid order.

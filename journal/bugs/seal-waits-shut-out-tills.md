@@ -1,5 +1,7 @@
 # Waits for seals shut out tills
 
+> Area: strangers.
+
 **Found by** an independent test of the API.
 
 **How it showed.** Three addresses that waited for a far seal made a node refuse every `kestrel_request` as `overloaded`.

@@ -1,5 +1,7 @@
 # A capture at `sealed` gave an unsealed no
 
+> Area: clients.
+
 **Found by** an independent test of the clients.
 
 **How it showed.** While sealing was paused, it said for good that its hold was released.

@@ -1,5 +1,7 @@
 # A second validator that never ran ended the chain
 
+> Area: halts.
+
 **Found by** an independent test of the core.
 
 **How it showed.** A sole validator added a wrong key, and no restart could be drafted.

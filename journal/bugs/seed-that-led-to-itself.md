@@ -1,5 +1,7 @@
 # A read node gave up its seed for an hour, if one dial led to itself
 
+> Area: halts.
+
 **Found by** an independent test of the read nodes: `readers/seed-that-led-to-itself`.
 
 **How it showed.** Behind a balancer that also served the new node, it dialled its only seed once and then stayed without an upstream.

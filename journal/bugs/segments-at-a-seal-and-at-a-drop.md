@@ -1,5 +1,7 @@
 # Sealed totals counted unsealed payments, and a backlog missed dropped segments
 
+> Area: index.
+
 **Found by** two independent readings of the index. Both were then staged.
 
 **How it showed.** While sealing was paused, totals at `sealed` included payments that had no seal. An endpoint that was restored just before a drop was not told of payments whose rows had been spared for it.

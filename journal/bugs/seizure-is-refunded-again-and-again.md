@@ -1,5 +1,7 @@
 # Each retry of a seizure's refund paid again
 
+> Area: clients.
+
 **Found by** independent tests of the clients and of the ledger.
 
 **How it showed.** Three runs of one refund paid back 210 of 70.

@@ -1,5 +1,7 @@
 # Sends at a source's rate shut out all its questions
 
+> Area: strangers.
+
 **Found by** an independent test of the clients: `clients/sends-starve-questions`.
 
 **How it showed.** A source with a rate of 100 sent 130 payments a second. At most 1 of 100 other calls was answered, so a purchase moved money and ended undecided.

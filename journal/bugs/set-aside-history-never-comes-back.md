@@ -1,5 +1,7 @@
 # History that a node had set aside never came back
 
+> Area: storage.
+
 **Found by** an independent reading of the storage code.
 
 **How it showed.** One damaged segment spoils every checkpoint. A node without a bucket then set its whole folder aside, and if no other node had that history, nothing brought it back. A sole validator could not start again.
@@ -23,3 +25,5 @@ A node whose history is needed does not give up a database whose log cannot be r
 
 **Test.** `TestANodeWithoutASoundCheckpointRebuildsItsLedger` and `TestABadSectorInACheckpointStopsNoStart` in `internal/node/daemon`, `TestAnArchiveTakesItsHistoryBackFromTheFolderThatItSetAside` in `internal/node/reader`,
 `TestABadBlockOfAFolderThatWasSetAsideHidesNoOlderRow` in `internal/state/store`, and `TestAValidatorGetsPastABadSectorUnlessItsDataIsNeeded` in `internal/node/validator`. `TestKnownIssueABadSectorKeepsStoppingAValidatorWhoseVoteIsNeeded` there shows what is left.
+
+**What was open at commit 55fcbc4c.** A bad sector keeps stopping a validator whose vote is needed, until its operator mends or copies the disk. So it does a node whose history is needed, if it hits the database's log, or the disk is half full. Shown by `TestKnownIssueABadSectorKeepsStoppingAValidatorWhoseVoteIsNeeded`.

@@ -1,5 +1,7 @@
 # `forks-settled-through` made abandoned validators run their chain again
 
+> Area: finality.
+
 **Found by** an independent test of [a fix](side-that-heard-the-others-change-cannot-be-chosen.md), before any release: `epochs/setting-revives-an-abandoned-side`.
 
 **How it showed.** The losing validators got the setting, and kept their folders. They ran again, and the same money was final on two chains.

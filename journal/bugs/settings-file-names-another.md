@@ -1,5 +1,7 @@
 # A file of settings that named another was accepted, and the other ignored
 
+> Area: strangers.
+
 **Found by** an independent test of the operator's tools: `operator/settings-file-names-another`.
 
 **How it showed.** A node's file had `config = "other.toml"`, and that one had its `access`. The node served everyone.

@@ -1,5 +1,7 @@
 # With the setting, two sides that had both changed their validators ran on for ever
 
+> Area: finality.
+
 **Found by** an independent test of the epochs: `epochs/settled-loser-runs-on-if-both-sides-changed`.
 
 **How it showed.** A losing validator got `forks-settled-through`, and kept its folder. Both sides went beyond that seq in reach of each other, and the same money was spent on each.

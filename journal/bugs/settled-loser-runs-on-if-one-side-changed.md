@@ -1,5 +1,7 @@
 # With the setting, both sides of a fork ran on if just one had changed its validators
 
+> Area: finality.
+
 **Found by** an independent test of [the fix for two changed sides](settled-loser-runs-on-if-both-sides-changed.md): `epochs/settled-loser-runs-on-if-one-side-changed`.
 
 **How it showed.** All validators got `forks-settled-through`, but the loser kept its folder. Both sides went far beyond that seq in reach of each other, and the same money became final on both.

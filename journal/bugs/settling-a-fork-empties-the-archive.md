@@ -1,5 +1,7 @@
 # Settling a fork by the runbook left the old history on no node
 
+> Area: storage.
+
 **Found by** a review of the procedures that empty a folder: `epochs/settling-a-fork-empties-the-archive`, with `OLD=1`.
 
 **How it showed.** The validators had pruned what their archive held. The runbook said to empty all read nodes, and called their folders a record of the losing side. Afterwards no running node had the old blocks, and nothing said how to get them back.

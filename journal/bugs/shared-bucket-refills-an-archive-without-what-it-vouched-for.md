@@ -1,5 +1,7 @@
 # A shared bucket refilled an archive without what it had vouched for
 
+> Area: storage.
+
 **Found by** an independent test of storage.
 
 **How it showed.** A new disk was filled from the other archive's catalog, which had more receipts but lacked signed payments that validators had pruned.

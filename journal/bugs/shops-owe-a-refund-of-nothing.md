@@ -1,5 +1,7 @@
 # The example shops noted a refund of 0.00
 
+> Area: clients.
+
 **Found by** an independent test of the clients.
 
 **How it showed.** After an Ethereum transfer with a value of 0, both shops wrote a ticket for a refund.

@@ -1,5 +1,7 @@
 # A crowd of shops stayed behind after their read node's restart
 
+> Area: load.
+
 **Found by** an independent test of the core: `s3-core/shops-stay-behind-after-a-read-nodes-restart`.
 
 **How it showed.** 2,000 shops resumed at a read node that had been down for 12 s, at 2,000 payments a second. After 45 s the node was current, and 1,377 of them had heard nothing new.

@@ -1,5 +1,7 @@
 # The example shops exited if their nodes were out of reach
 
+> Area: clients.
+
 **Found by** a run of both shops and a webhook receiver under faults: `clients/shops-under-faults`.
 
 **How it showed.** A shop that was started while its links were down exited with "no node is in reach". By reading, it also exited if an outage of a minute began just after a payment's lock, and the one in TypeScript went on taking orders during that minute. No order was lost.

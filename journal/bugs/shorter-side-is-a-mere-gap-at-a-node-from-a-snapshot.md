@@ -1,5 +1,7 @@
 # A fork's shorter side was a mere gap at a node that began from a snapshot
 
+> Area: clients.
+
 **Found by** an independent test of [an earlier fix](index-vouches-for-a-settled-forks-shorter-side.md): `epochs/shorter-side-is-a-mere-gap-at-a-node-from-a-snapshot`.
 
 **How it showed.** An index and a subscriber followed a fork's losing side to seq 40, and were down while a forced restart chose the other, at 121. They came back at a current read node that had begun from a snapshot. The index listed an undone payment as final for good, and the subscriber got `ErrReset`.

@@ -1,5 +1,7 @@
 # A fork's losing side was a mere gap unless a restart had begun
 
+> Area: clients.
+
 **Found by** a review of [an earlier fix](shorter-side-is-a-mere-gap-at-a-node-from-a-snapshot.md), which left it open. It has no script.
 
 **How it showed.** A subscriber from the losing side resumed at a node that had begun from a snapshot. It got `ErrReset` while the restart had yet to begin, and for good if the fork was settled by `forks-settled-through`.

@@ -1,5 +1,7 @@
 # Removed validators ran on beside a restart that had begun under an earlier build
 
+> Area: finality.
+
 **Found by** an independent test of the epochs: `epochs/shorter-side-runs-on-beside-a-restart-with-its-epoch`. [An earlier fix](running-chains-votes-begin-a-held-back-restart.md) had brought it in.
 
 **How it showed.** The removed side had reached the number of a forced restart's epoch, and was the shorter. With all five validators in touch for 15 s, it made the same money final a second time.

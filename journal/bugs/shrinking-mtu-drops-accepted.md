@@ -1,5 +1,7 @@
 # A path whose MTU shrinks can hold sub-blocks until they are dropped
 
+> Area: load.
+
 This is [a known issue](../../docs/known-issues.md#load), and this entry records a cure that was undone, and a later one that has made it rarer.
 
 **Found by** an independent test of the fixes to the transport: `history/shrinking-mtu-drops-accepted`, which shows it only by chance.

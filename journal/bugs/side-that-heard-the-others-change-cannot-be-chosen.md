@@ -1,5 +1,7 @@
 # After a fork, the side that had heard of the other's change of validators could not be chosen
 
+> Area: finality.
+
 **Found by** an independent test of the epochs: `epochs/side-that-heard-the-others-change-cannot-be-chosen`, and `epochs/side-that-heard-the-others-change-cannot-be-settled` for the setting.
 
 **How it showed.** The short side had replaced a key, and the long side saved that epoch and called itself abandoned. `act draft restart` then said that its nodes were on different sides, and with `forks-settled-through` they stayed abandoned.

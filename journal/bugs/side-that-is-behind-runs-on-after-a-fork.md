@@ -1,5 +1,7 @@
 # After both sides of a fork had changed their validators, the shorter side ran on
 
+> Area: finality.
+
 **Found by** an independent test of [the fix](fork-unnoticed-after-changes-on-both-sides.md): `epochs/side-that-is-behind-runs-on-after-a-fork`.
 
 **How it showed.** The sides met, and the one that was ahead halted. The other finalized payments until it reached the seq at which the first had changed its validators.

@@ -1,5 +1,7 @@
 # Silent connections to PostgreSQL stopped the index for minutes
 
+> Area: index.
+
 **Found by** an independent test of the index (`index/silent-connections-stop-index`).
 
 **How it showed.** After a failover that reset no connection, the index was stale for 179 s, and named no problem for the first 60.

@@ -1,5 +1,7 @@
 # A silent node stalled a corrected payout
 
+> Area: clients.
+
 **Found by** an independent test of the clients' fixes.
 
 **How it showed.** With the last of three nodes silent, adding a row to 1,500 pruned ones took many minutes in place of 2 s.

@@ -1,5 +1,7 @@
 # An index whose nodes were silent announced undone payments
 
+> Area: index.
+
 The exception for stale nodes has since been [removed](cut-off-reader-lets-undone-webhooks-out.md).
 
 **Found by** an independent test of [an earlier fix](started-index-announces-before-it-asks.md): `index/silent-nodes-outlast-the-webhooks-wait`.

@@ -1,5 +1,7 @@
 # A new key, or a restart without a silent validator, removed the last holder of the history
 
+> Area: storage.
+
 **Found by** a review of what the checks on removals leave out: `operator/rekey-removes-the-last-holder` and `operator/restart-removes-a-silent-holder`.
 
 **How it showed.** Only one validator had block 1. An act gave its seat a key that was on another host, and took effect. While it was down, a restart that removed it was drafted with only a warning.

@@ -1,5 +1,7 @@
 # A silent seed held up the backfill
 
+> Area: storage.
+
 **How it showed.** Seeds were asked in turn. One that sent nothing cost its whole patience, at the start and whenever its time of being shunned was over: 5 s for old history, and 2 s for an archive's latest sub-blocks.
 
 **Fix.** A seed that is not known to respond gets 250 ms to begin its answer. Then a second is asked too, and the first to begin is read.

@@ -1,5 +1,7 @@
 # The simulator avoided the cases in which final payments had been lost
 
+> Area: tests.
+
 **Found by** a review of the checkers.
 
 **How it showed.** Sweeps of 100,000 seeds lost nothing, while real processes lost final payments to a half-sent restart, a seat that moved, and old disks in a grown network. The simulator drew none of these, and kept clients away from a second chain.

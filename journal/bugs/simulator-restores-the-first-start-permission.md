@@ -1,5 +1,7 @@
 # The simulator took a restored permission for a double signature
 
+> Area: tests.
+
 **Found by** the simulator's `storm-old-epochs`, in seed 627.
 
 **How it showed.** The sole founder of a network that had grown signed a second first block.

@@ -1,5 +1,7 @@
 # A validator reported nothing missing while it lacked the hashes of skipped blocks
 
+> Area: storage.
+
 **Found by** an independent test of the operator's tools, by reading. It has no script: the hashes of seven minutes come in one answer, so it takes a chain of many days to show on real processes.
 
 **How it showed.** In a test that lost the answers with tiles, four disks were replaced in turn. None had the hashes that a proof of descent needs, and none said so.

@@ -1,5 +1,7 @@
 # An index with `--skip-past` said that earlier payments do not exist
 
+> Area: index.
+
 **Found by** an independent test of the index.
 
 **How it showed.** Look-ups of an earlier payment, hold or block gave `not_found`, and a search by reference an empty list.

@@ -1,5 +1,7 @@
 # Archives that were slow to sync stopped all pruning
 
+> Area: storage.
+
 **Found by** an independent test of the operator's tools: `operator/slow-archives-stop-all-pruning`.
 
 **How it showed.** Two archives were level with the chain, but each sync took them 2 or 3 s. The validators pruned nothing, and logged that. Nothing was lost.

@@ -1,5 +1,7 @@
 # Two addresses could keep an index from answering anybody
 
+> Area: strangers.
+
 **Found by** the project's threat model, which said that queries have no limit.
 
 **How it showed.** Five addresses kept six slow queries each in progress. A till's questions waited for a connection until they timed out.

@@ -1,5 +1,7 @@
 # A slow receipt had a capture refused
 
+> Area: clients.
+
 **Found by** a review of [an earlier fix](one-node-diverts-a-capture.md).
 
 **How it showed.** A shop's only private node took 1.6 s to prove a hold's receipt. A capture of all then took nothing, and asked for a second node. Any capture failed if one of two private nodes was down and the other that slow.

@@ -1,5 +1,7 @@
 # One caller's slow scans held up every query
 
+> Area: strangers.
+
 **Found by** reading [an earlier fix](queries-fill-the-disk.md), which caused it. It has no script.
 
 **How it showed.** In a test on SQLite, a query of 1 ms waited 7.9 s for another's of 8 s.

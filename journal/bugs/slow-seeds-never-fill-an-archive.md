@@ -1,5 +1,7 @@
 # An archive with two slow seeds never got its history
 
+> Area: storage.
+
 **Found by** an independent test of the operator's tools: `operator/slow-seeds-never-fill-an-archive`. The fix for [a frozen seed](frozen-seed-stalls-an-archive.md) had caused it.
 
 **How it showed.** With seeds whose disks took 15 ms for a read, a new archive fetched nothing.

@@ -1,5 +1,7 @@
 # A slow signer could not finish a payout
 
+> Area: clients.
+
 **Found by** an independent test of the clients.
 
 **How it showed.** At 20 signatures a second, each run of 1,000 rows paid about 200, and ended as expired.

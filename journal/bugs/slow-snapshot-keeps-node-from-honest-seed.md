@@ -1,5 +1,7 @@
 # A slow snapshot kept a read node from its honest seed
 
+> Area: halts.
+
 **Found by** an independent test of [an earlier fix](slow-snapshot-never-ends.md) (`readers/slow-snapshot-keeps-node-from-honest-seed`).
 
 **How it showed.** Near nodes passed on a true snapshot at 24 KiB a second, while an honest seed had room. Ten nodes took 12 to over 60 s to turn to that seed, against a promise of about 20.

@@ -1,5 +1,7 @@
 # A read node on a thin link began its snapshot afresh for ever
 
+> Area: halts.
+
 **Found by** an independent test of the read nodes: `readers/slow-snapshot-never-ends`.
 
 **How it showed.** With two seeds and 1.5 Mbit/s, a node received three times the snapshot and stayed at seq 0.

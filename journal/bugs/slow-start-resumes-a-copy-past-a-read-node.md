@@ -1,5 +1,7 @@
 # The wait for read nodes ran out while a copy of the disk loaded
 
+> Area: finality.
+
 **Found by** an independent test of the fixes to rejoining: `epochs/slow-start-resumes-a-copy-past-a-read-node`.
 
 **How it showed.** A sole validator was restored from a backup, and took 8 s to load it. It went on at once, without a final payment that a read node in reach held.

@@ -1,5 +1,7 @@
 # With syncs of 160 ms, a quiet chain refused a quarter of its payments
 
+> Area: load.
+
 **Found by** an independent test of the core under faults (`history/slow-syncs-close-the-lanes`).
 
 **How it showed.** Four validators refused 21 to 29% of 300 payments a second as `cut_off`.

@@ -1,5 +1,7 @@
 # With slow syncs, healthy proposers were deposed without end
 
+> Area: load.
+
 **Found by** an independent test of disk faults: `disks/slow-syncs-depose-proposers`.
 
 **How it showed.** With syncs of 250 ms there were 30 failovers in 20 s, accepted purchases were dropped, and verdicts were late.

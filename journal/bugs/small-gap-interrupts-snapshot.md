@@ -1,5 +1,7 @@
 # A read node kept interrupting the only snapshot that could help it
 
+> Area: halts.
+
 **Found by** an independent check of clients' histories, as a lead. It has no script: only the test below has shown it.
 
 **How it showed.** A node was about 100 partial blocks behind two seeds that had no history from before that. In 8 s it asked for a snapshot 17 times.

@@ -1,5 +1,7 @@
 # A path that dropped large datagrams halted the chain
 
+> Area: halts.
+
 **Found by** an independent test of hostile input, as refusals (`input/small-mtu-refuses-payments`). An independent test of the core then found that congestion control had made it a halt (`input/small-mtu-now-halts-chain`).
 
 **How it showed.** Four validators with perfect TCP, behind a tunnel that drops datagrams over 1,280 bytes. At 1,000 payments a second, 2 or 3 of 20 blocks became final, and the chain stood still after the load had ended.

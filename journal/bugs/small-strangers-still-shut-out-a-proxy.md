@@ -1,5 +1,7 @@
 # Many small strangers still shut out a proxy that had a token
 
+> Area: strangers.
+
 **Found by** an independent test of [an earlier fix](strangers-shut-out-a-proxy-with-a-token.md): `clients/small-strangers-still-shut-out-a-proxy`.
 
 **How it showed.** 55 addresses filled a closed node with 32 bare connections each. A proxy with a token and 40 idle connections could open no more.

@@ -1,5 +1,7 @@
 # A token for two connections held them all
 
+> Area: strangers.
+
 **Found by** an independent test of the clients: `clients/small-token-holds-every-connection`.
 
 **How it showed.** A customer made one call on each of 1,600 HTTP connections and kept them alive. Other holders were kept out.

@@ -1,5 +1,7 @@
 # A snapshot hid the rival that a validator had noted
 
+> Area: finality.
+
 **Found by** an independent test of the fixes to seals, in four of four runs with real processes.
 
 **How it showed.** One key of four ran twice. A validator that had pledged one side came back on a backup, and caught up with the other by snapshot while two peers stalled. It pledged that side too, and the same money was sealed twice.

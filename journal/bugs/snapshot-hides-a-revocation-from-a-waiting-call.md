@@ -1,5 +1,7 @@
 # A call that waited over a snapshot passed a revoked position off as current
 
+> Area: answers.
+
 **Found by** the test that asks every method at a node in trouble, once it also paused the node.
 
 **How it showed.** `kestrel_block` waited for sub-blocks while its node loaded a snapshot. Its `as_of` then named a revoked partial block, and was not stale.

@@ -1,5 +1,7 @@
 # A validator that loaded a snapshot pruned what no archive held
 
+> Area: storage.
+
 **Found by** an independent test of [the fix that makes pruning wait](pruning-outruns-the-archive.md): `operator/snapshot-lets-pruning-outrun-the-archive`.
 
 **How it showed.** The archive was down. Each validator in turn came back from an outage by a snapshot, and deleted the blocks that it had kept. Then no node had them.

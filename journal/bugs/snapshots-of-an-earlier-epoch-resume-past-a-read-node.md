@@ -1,5 +1,7 @@
 # Snapshots that the records proved old resumed the chain past a read node
 
+> Area: finality.
+
 **Found by** an independent test of the fixes to hand-backs: `epochs/snapshots-of-an-earlier-epoch-resume-past-a-read-node`. [One of those](no-handback-if-all-disks-are-lost-after-a-change.md) had brought it in.
 
 **How it showed.** All disks were replaced with snapshots from before a change of validators. One read node linked at once, and another, with one more final payment, after 4 s. The chain had resumed without that payment, and halted on the fork.

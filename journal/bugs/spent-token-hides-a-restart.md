@@ -1,5 +1,7 @@
 # A spent token hid a restart
 
+> Area: clients.
+
 **Found by** a review of [an earlier fix](modest-rate-never-gets-a-verdict.md): `clients/spent-token-hides-a-restart`.
 
 **How it showed.** A forced restart removed validators that ran on unaware. A till listed one of those, and a node of the restarted chain, where its token's rate had just been overdrawn. Both clients called money final that the chosen chain never had.

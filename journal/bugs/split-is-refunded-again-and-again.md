@@ -1,5 +1,7 @@
 # Each retry of a split's refund paid again
 
+> Area: clients.
+
 **Found by** an independent test of the index.
 
 **How it showed.** At an index that held only a fee's account, three runs of one refund paid back 270 of 90.

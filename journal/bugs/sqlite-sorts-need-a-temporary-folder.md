@@ -1,5 +1,7 @@
 # An index that could write only to its own folder gave no large totals
 
+> Area: index.
+
 **Found by** an independent test of the operator's tools.
 
 **How it showed.** In a chroot, the totals of 60,000 payments failed.

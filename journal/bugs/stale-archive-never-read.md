@@ -1,5 +1,7 @@
 # The index never read a stale archive that had its history
 
+> Area: index.
+
 **Found by** an independent test of the index: `index/stale-archive-never-read`.
 
 **How it showed.** An index whose read node had pruned its place said that no node had the history, while its archive, which was cut off, had all of it.

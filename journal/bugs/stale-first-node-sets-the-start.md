@@ -1,5 +1,7 @@
 # A stale first node decided where a wait or a new subscription began
 
+> Area: clients.
+
 **Found by** an independent test of the clients: `clients/stale-first-node-sets-the-start`.
 
 **How it showed.** A paid request was not confirmed, and a new shop was shown old sales as if they were new, although its second node was current.

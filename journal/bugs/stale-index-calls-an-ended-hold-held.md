@@ -1,5 +1,7 @@
 # A stale index called an ended hold held
 
+> Area: index.
+
 **Found by** an independent test of the clients.
 
 **How it showed.** After the index's node had died, `kestrel paid` exited with 0 for a request whose hold had been released.

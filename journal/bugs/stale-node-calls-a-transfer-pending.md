@@ -1,5 +1,7 @@
 # A stale node called a final transfer pending
 
+> Area: answers.
+
 **Found by** the test that asks every method at a node in trouble, once it also sent the transfer there.
 
 **How it showed.** `eth_getTransactionByHash` gave no block for a transfer that had long been final, and had no way to say `stale`.

@@ -1,5 +1,7 @@
 # One refusal left a purchase undecided
 
+> Area: clients.
+
 **Found by** an independent test of the clients: `clients/stale-node-ends-a-payment-with-no-such-lane` and `clients/amount-above-the-supply-is-never-decided`.
 
 **How it showed.** A node that had been stale since before a validator was added ended a good payment with `no_such_lane`. A purchase for more than all the money was undecided however often it was paid again.

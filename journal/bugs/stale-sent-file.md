@@ -1,5 +1,7 @@
 # A refused restart was reported as sent
 
+> Area: finality.
+
 **Found by** an independent test of the operator's tools: `operator/stale-sent-file`.
 
 **How it showed.** After one restart by the runbook, a later one that was refused exited with `THE RESTART HAS BEEN SENT`.

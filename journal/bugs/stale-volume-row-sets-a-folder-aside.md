@@ -1,5 +1,7 @@
 # A kill during pruning made a sound folder look damaged later
 
+> Area: storage.
+
 **Found by** an independent test of the start's new checks: `operator/stale-volume-row-sets-a-folder-aside`.
 
 **How it showed.** A validator was killed as it removed a volume. After its retention was raised, a start set the whole folder aside.

@@ -1,5 +1,7 @@
 # After a stall of the disks, candidates took the stall for their usual sync time
 
+> Area: halts.
+
 **Found by** an independent test of disk faults: `disks/stall-remembered-delays-election`.
 
 **How it showed.** All three disks stalled for 20 s, and two came back. Nothing was final for another 11 to 16 s.

@@ -1,5 +1,7 @@
 # A standby host hid a lost majority
 
+> Area: finality.
+
 **Found by** an independent test of the fixes to sealing and recovery.
 
 **How it showed.** Three hosts of four were lost. One validator came back on [a standby](standby-host-seals-a-second-side.md), where it had once waited before its act. `resume` went on with three empty disks, and sealed money was sealed again. Nobody lied.

@@ -1,5 +1,7 @@
 # A standby host sealed a second side
 
+> Area: finality.
+
 **Found by** an independent test of the fixes to sealing and recovery.
 
 **How it showed.** A newcomer was tried out on a standby host before its act, and served on another. One key of four ran twice, and the newcomer sealed on its side. It then failed over to the standby, and sealed the same money on the other side.

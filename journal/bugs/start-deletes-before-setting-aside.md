@@ -1,5 +1,7 @@
 # A start deleted files from a damaged folder before it set that aside
 
+> Area: storage.
+
 **Found by** an independent test of the operator's tools: `operator/start-deletes-before-setting-aside`.
 
 **How it showed.** An archive that lacked one empty file was started once. Its tables were gone from `damaged-*`, so putting the file back no longer helped.

@@ -1,5 +1,7 @@
 # An index that started announced an undone payment
 
+> Area: index.
+
 The limit of 10 s has since been [removed](silent-nodes-outlast-the-webhooks-wait.md).
 
 **Found by** reading the index after [an earlier fix](shorter-side-is-a-mere-gap-at-a-node-from-a-snapshot.md). It has no script.

@@ -1,5 +1,7 @@
 # A starting index said that its database had been restored
 
+> Area: index.
+
 **Found by** an independent test of the index: `clients/starting-index-blames-a-restore`.
 
 **How it showed.** After a clean start beside a silent node, the status blamed another index or a restore, for a second or two.

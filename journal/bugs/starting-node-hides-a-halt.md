@@ -1,5 +1,7 @@
 # A starting node hid a halt
 
+> Area: answers.
+
 **Found by** an independent test of upgrades, from reading the code.
 
 **How it showed.** `kestrel_final_block_age_seconds` was under two at a node that had just started or was catching up. The manual takes that to mean that the chain runs.

@@ -1,5 +1,7 @@
 # Validators that had only been starved refused as `cut_off`
 
+> Area: answers.
+
 **Found by** tests that failed now and then on a busy machine. `history/starved-validators-say-cut-off` shows it at will.
 
 **How it showed.** After all five validators had stood still for 350 ms, 8 sends were refused as `cut_off`, and after 700 ms, 140. No link had failed.

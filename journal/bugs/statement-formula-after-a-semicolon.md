@@ -1,5 +1,7 @@
 # A payer's text became a formula in a statement
 
+> Area: strangers.
+
 **Found by** an independent test that followed the leads in the clients (`leads-clients/statement-formula-after-a-semicolon`).
 
 **How it showed.** A spreadsheet that splits at semicolons computed the reference `x;=1000+337;`.

@@ -1,5 +1,7 @@
 # A statement left out final payments, and exited with 0
 
+> Area: index.
+
 **Found by** an independent test of the index: `index/statement-silently-short`.
 
 **How it showed.** Behind a proxy over two indexes, of which one was stale, a statement had 3 of 8 sales.

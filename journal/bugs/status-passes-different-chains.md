@@ -1,5 +1,7 @@
 # `status` passed nodes of different chains
 
+> Area: answers.
+
 **Found by** an independent test of upgrades, from reading the code.
 
 **How it showed.** It exited with 0 although one node served another chain.

@@ -1,5 +1,7 @@
 # Statuses and probes flood links that have just shrunk
 
+> Area: load.
+
 This mends a part of [a known issue](known-thin-links.md), which stays open.
 
 **Found by** a run of `scenarios/thin-links.json` with 40 validators, which gave 552 late verdicts, of up to 1,847 ms. It was traced in the simulator. `history/known-thin-links` is the script for the known issue.

@@ -1,5 +1,7 @@
 # The manual's cure for chain time that is ahead changed nothing
 
+> Area: halts.
+
 **Found by** an independent test of the operator's procedures.
 
 **How it showed.** Chain time was 40 s ahead, and all validators were stopped for 50 s. Afterwards it was as far ahead as before.

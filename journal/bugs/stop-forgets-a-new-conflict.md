@@ -1,5 +1,7 @@
 # An index that was stopped just after it found a conflict forgot it
 
+> Area: index.
+
 **Found by** `TestAConflictOutlastsAStartThatReachesOnlyTheUndoneSide`, which failed once on PostgreSQL on a busy machine. It has no script.
 
 **How it showed.** The status said `conflict`, and the index was stopped. It started again beside the undone side alone, and vouched for an undone payment.

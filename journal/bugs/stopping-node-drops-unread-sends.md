@@ -1,5 +1,7 @@
 # A stopping node closed connections on sends that it had not read
 
+> Area: answers.
+
 **Found by** `TestAStoppingValidatorAnswersThoseAtItsDoorOnTheRealClock`, which failed about once in 190 starved runs.
 
 **How it showed.** A send ended with a closed connection, and no refusal. Its wallet could not know what had become of it.

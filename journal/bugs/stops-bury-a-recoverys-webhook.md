@@ -1,5 +1,7 @@
 # A guardian's stops could hold up the webhook about its recovery
 
+> Area: index.
+
 **Found by** an independent reading of the index.
 
 **How it showed.** Only in the messages' priorities. A stop costs nothing and can be repeated, so a guardian could put any number of messages before `recovery.started`, while the owner's time to object ran out.

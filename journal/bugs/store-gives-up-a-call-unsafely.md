@@ -1,5 +1,7 @@
 # A call that the store had given up could pass for a success, or outlive the database
 
+> Area: storage.
+
 **Found by** the tests of the store, under the race detector on a busy machine. It has no script.
 
 **How it showed.** A start on a full disk once panicked on a nil pointer. A scan that met damage once raced with the closing of the database.

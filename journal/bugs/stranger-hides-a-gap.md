@@ -1,5 +1,7 @@
 # One stranger kept tills from hearing of their gap
 
+> Area: strangers.
+
 **Found by** an independent test of the clients (`clients/stranger-hides-a-gap`). It came with [an earlier fix](shorter-side-is-a-mere-gap-without-a-restart.md).
 
 **How it showed.** 30 tills resumed from an old cursor at a current read node that had begun from a snapshot. One address sent it batches of `kestrel_epochs` with `kept_in`.

@@ -1,5 +1,7 @@
 # Anyone could stop a running chain with a restart that was held back
 
+> Area: strangers.
+
 **Found by** an independent test of the epochs: `epochs/stranger-halts-the-chain-with-a-held-back-restart` and `epochs/stranger-gives-a-held-back-restart-to-a-read-node`.
 
 **How it showed.** A forced restart came too late, and its holder would not begin it. A stranger copied it from `held_back` to `kestrel_restart` at a running validator, and the whole chain called itself abandoned.

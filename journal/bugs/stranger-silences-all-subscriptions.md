@@ -1,5 +1,7 @@
 # A stranger silenced all subscriptions of a node
 
+> Area: strangers.
+
 **Found by** an independent test of the API.
 
 **How it showed.** Forty subscriptions each named one account 10,000 times, with 64 logins. Once the first login expired, no subscriber got an event or a heartbeat.

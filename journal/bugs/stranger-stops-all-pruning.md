@@ -1,5 +1,7 @@
 # A stranger at the archive stopped every validator's pruning
 
+> Area: strangers.
+
 **Found by** an independent test of [the fix that makes pruning wait](pruning-outruns-the-archive.md), which had caused it: `operator/stranger-stops-all-pruning`.
 
 **How it showed.** One address left answers about history unread at an open archive. The validators logged `not pruning`, although the archive was complete.

@@ -1,5 +1,7 @@
 # Idle strangers behind a proxy kept the holders of tokens out
 
+> Area: strangers.
+
 **Found by** an independent test of hostile input: `input/strangers-behind-a-proxy-shut-out-tokens`.
 
 **How it showed.** Once a stranger held all the connections that one address may have, a holder at that address got `too_many_connections`.

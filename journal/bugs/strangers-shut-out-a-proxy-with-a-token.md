@@ -1,5 +1,7 @@
 # Strangers shut out a proxy that had a token
 
+> Area: strangers.
+
 **Found by** an independent test of [an earlier fix](two-addresses-evict-every-handshake.md), which had caused it: `clients/strangers-shut-out-a-proxy-with-a-token`.
 
 **How it showed.** Sixteen addresses filled a closed node with bare connections. A proxy with a token and 40 idle connections could open no more.

@@ -1,5 +1,7 @@
 # A read node striped against its own congestion, and fell behind for good
 
+> Area: halts.
+
 **Found by** an independent test of the read nodes: `readers/striping-chokes-a-thin-link`.
 
 **How it showed.** After a pause of 10 s, a node with 620 kbit/s for a stream of 375 never became current again.

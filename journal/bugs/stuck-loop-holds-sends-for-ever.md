@@ -1,5 +1,7 @@
 # A validator whose loop was stuck answered no send
 
+> Area: answers.
+
 **Found by** an independent check of clients' histories: `history/stuck-loop-holds-sends-for-ever`.
 
 **How it showed.** A validator's syncs hung under load until its store took no more writes. Sends to its lane then got no answer until the disk came back.

@@ -1,5 +1,7 @@
 # The runbook's steps reported the previous act's success
 
+> Area: answers.
+
 **Found by** a test that followed the leads in the core: `leads-core/submit-reports-previous-act`.
 
 **How it showed.** A signed copy of an earlier act was still in the folder, so `combine` failed. The next line submitted the earlier act again, and reported success. The last deleted the new signatures.

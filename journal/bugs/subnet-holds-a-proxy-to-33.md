@@ -1,5 +1,7 @@
 # A subnet of small callers held a private proxy to 33 connections
 
+> Area: strangers.
+
 **Found by** an independent test of the API's limits.
 
 **How it showed.** Forty addresses of one /24 filled a node's 1,000 places, with 25 connections each. A proxy on the loopback then got 33, where it is promised half.

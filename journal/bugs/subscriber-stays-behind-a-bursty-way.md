@@ -1,5 +1,7 @@
 # A subscriber stayed with a slow node whose events came in bursts
 
+> Area: clients.
+
 **Found by** an independent test of the clients: `clients/subscriber-stays-behind-a-bursty-way`.
 
 **How it showed.** The way to its first node carried three events every 330 ms, and its second node was 200 ms away. Both clients fell ever further behind, and did not say so.

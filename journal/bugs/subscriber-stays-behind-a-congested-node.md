@@ -1,5 +1,7 @@
 # A subscriber stayed with a node whose link was too slow
 
+> Area: clients.
+
 **Found by** an independent test of the clients: `clients/subscriber-stays-behind-a-congested-node`.
 
 **How it showed.** The way to its first node was congested, and the second was well. The subscriber fell ever further behind, and was not told.

@@ -1,5 +1,7 @@
 # A subscriber stayed with a node whose events were all a little late
 
+> Area: clients.
+
 **Found by** an independent test of the clients: `clients/subscriber-stays-behind-a-mildly-congested-node`.
 
 **How it showed.** The way to its first node carried two thirds of what the events needed. After 40 s both clients were over 10 s behind, had not moved, and had not said so.

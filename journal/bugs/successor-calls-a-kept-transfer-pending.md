@@ -1,5 +1,7 @@
 # A successor called its parent's final transfer pending
 
+> Area: answers.
+
 **Found by** an independent test of recovery.
 
 **How it showed.** `kestrel_payment` said `pending` for ever, and `eth_getTransactionReceipt` gave null.

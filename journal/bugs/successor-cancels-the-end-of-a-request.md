@@ -1,5 +1,7 @@
 # Adopting a successor cancelled true `request.paid` and `request.expired` messages for good
 
+> Area: index.
+
 **Found by** an independent test of the index.
 
 **How it showed.** A shop's server was down in the seconds that the successor lacks. It never heard how two watched requests had ended.

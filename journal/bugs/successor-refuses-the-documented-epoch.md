@@ -1,5 +1,7 @@
 # A successor refused the epoch that the manual prescribed
 
+> Area: halts.
+
 **Found by** an independent test of recovery.
 
 **How it showed.** After a reboot, the operators named the epoch of their last change, which was the parent's. `resume` called the disks old.

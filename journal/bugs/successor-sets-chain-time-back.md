@@ -1,5 +1,7 @@
 # A successor set chain time back, which revived expired keys and undid a recovery
 
+> Area: finality.
+
 **Found by** independent tests of the ledger and of recovery.
 
 **How it showed.** Chain time was an hour or two ahead, the chain was ended, and its successor began on right clocks. An expired key paid again, and a stolen key that a guardian had replaced emptied its account.

@@ -1,5 +1,7 @@
 # In a successor, a statement from a node lacked the ended chain
 
+> Area: index.
+
 **Found by** an independent test of the commands.
 
 **How it showed.** `kestrel statement ACCOUNT` exited with 0, without the payments that the successor had kept.

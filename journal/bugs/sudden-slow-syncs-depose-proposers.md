@@ -1,5 +1,7 @@
 # When all syncs suddenly slowed down, healthy proposers were deposed
 
+> Area: halts.
+
 **Found by** the project's own measurements of [an earlier fix](slow-syncs-depose-proposers.md). It has no script.
 
 **How it showed.** Syncs went from no time to 350 ms, and there were up to five failovers before the chain settled.

@@ -1,5 +1,7 @@
 # The switch to version 3 could page that sealing had paused
 
+> Area: answers.
+
 **Found by** an independent test of upgrades.
 
 **How it showed.** Until the first seal, `kestrel_unsealed_blocks` was the height of the whole chain.

@@ -1,5 +1,7 @@
 # At a read node, viem's synchronous send still timed out without a hash
 
+> Area: answers.
+
 **Found by** an independent test of [the first fix](viems-sync-send-times-out-without-a-hash.md).
 
 **How it showed.** A read node's upstreams were frozen for 12 s. viem threw a bare timeout after 10, and the transfer then executed.

@@ -1,5 +1,7 @@
 # A synchronous send waited before its deadline began
 
+> Area: answers.
+
 **Found by** a review of [the first fix](viems-sync-send-times-out-without-a-hash.md).
 
 **How it showed.** A node held a call for 6 s while it caught up, and the chain then stood still. Error 4, which has the hash, came after 13 s. viem gives up after 10.

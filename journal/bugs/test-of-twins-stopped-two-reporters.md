@@ -1,5 +1,7 @@
 # A test stopped two validators whose reports its export needed
 
+> Area: tests.
+
 **Found by** a run of the end-to-end tests.
 
 **How it showed.** `TestKeysThatRunTwiceSealOneHistoryWhichTheSuccessorKeeps` failed now and then, because its last export counted 3 of the 4 reports.

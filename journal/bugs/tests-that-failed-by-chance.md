@@ -1,5 +1,7 @@
 # Tests that could fail by chance
 
+> Area: tests.
+
 **Found by** reading the tests that use the real clock, repeating them on a starved machine, and counting the moments that each sweep reaches.
 
 | cause | fix |

@@ -1,5 +1,7 @@
 # Two honest validators were shunned, and one was left out of a cold start
 
+> Area: halts.
+
 **Found by** a sweep of the simulator at c17d0f70. None of the three lost anything or gave a wrong answer.
 
 | seed | cause | fix | test in `internal/protocol/consensus` |

@@ -1,5 +1,7 @@
 # The devnet's till used an order number twice
 
+> Area: clients.
+
 **Found by** an independent test of the pages.
 
 **How it showed.** After a reload, the same shop asked for "till 1" again.

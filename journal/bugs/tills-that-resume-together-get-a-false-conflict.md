@@ -1,5 +1,7 @@
 # Tills that resumed together were told of a fork that never was
 
+> Area: clients.
+
 **Found by** an independent test of [an earlier fix](shorter-side-is-a-mere-gap-at-a-node-from-a-snapshot.md), which had caused it: `clients/tills-that-resume-together-get-a-false-conflict`.
 
 **How it showed.** After a forced restart that undid nothing, 60 subscribers resumed at once at a read node from a snapshot. 35 got `ErrConflict`.

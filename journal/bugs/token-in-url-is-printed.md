@@ -1,5 +1,7 @@
 # A token in a node's URL was printed by the commands and in a read node's log
 
+> Area: strangers.
+
 **Found by** an independent test of hostile input: `input/token-in-url-is-printed`.
 
 **How it showed.** `kestrel status` printed `http://x:TOKEN@host` even when all was well, every command did so when a node was down, and a read node logged it when it refused such a seed.

@@ -1,5 +1,7 @@
 # A token was held to its address's connections
 
+> Area: answers.
+
 **Found by** an independent test of the API.
 
 **How it showed.** A token with `--connections 1000` was refused at its 201st connection from one address, with the settings of `deploy/`.

@@ -1,5 +1,7 @@
 # Track showed a revoked payment as paid for as long as its signer took
 
+> Area: clients.
+
 **Found by** an independent test of the clients: `leads-clients/track-is-deaf-while-it-resends`.
 
 **How it showed.** The signer waited for a person, and the revocation came seconds after a node had it.

@@ -1,5 +1,7 @@
 # `Track` never took back a locked receipt of a fork's shorter side
 
+> Area: clients.
+
 **Found by** reading the clients. It has no script, and was shown only in tests.
 
 **How it showed.** A till had a locked receipt from one side of a fork, and the operators restarted the other, longer side. `Track` yielded no revocation and did not pay again, and waited until its context ended.

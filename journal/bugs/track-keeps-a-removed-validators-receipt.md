@@ -1,5 +1,7 @@
 # A till showed a removed validator's receipt until the expiry
 
+> Area: clients.
+
 **Found by** an independent test of [a fix](known-new-client-believes-removed-validators.md): `clients/track-keeps-a-removed-validators-receipt`.
 
 **How it showed.** A new wallet got a provisional receipt from a removed validator, and learned of the restart half a second later. It showed "paid" for 20 s, and never paid on the chosen chain.

@@ -1,5 +1,7 @@
 # `Track` revoked a receipt that a restart had kept
 
+> Area: clients.
+
 **Found by** reading the clients after [a like mistake in the nodes](tills-that-resume-together-get-a-false-conflict.md). It has no script.
 
 **How it showed.** After a forced restart that undid nothing, a till's only node was one from a snapshot, whose upstream did not answer for 8 s. `Track` revoked a locked receipt.

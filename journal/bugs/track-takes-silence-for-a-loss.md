@@ -1,5 +1,7 @@
 # `Track` took silence for the loss of a receipt
 
+> Area: clients.
+
 **Found by** a review of [an earlier fix](track-revokes-before-the-upstream-answers.md), which left it open. It has no script.
 
 **How it showed.** After a forced restart that undid nothing, a till's only node lacked the hashes, and its upstream was silent for over 10 s. `Track` revoked a locked receipt. It did so at once if the upstream lacked the hashes too.

@@ -1,5 +1,7 @@
 # A transfer over its key's budget hung the wallet
 
+> Area: answers.
+
 **Found by** an independent test of Ethereum's libraries.
 
 **How it showed.** Two transfers of 6.00 were sent at once under a budget of 10.00. The second got a hash and never a receipt, and for a minute a payment of 1.00 was refused as "nonce too high".

@@ -1,5 +1,7 @@
 # True proofs of a new epoch were refused
 
+> Area: clients.
+
 **Found by** independent tests of the clients and of seals.
 
 **How it showed.** After a change of validators, the Go client's `Seal` and `ProvenRecord` failed until another call had learned the epoch.

@@ -1,5 +1,7 @@
 # `disk trust` was obeyed before a running read node had linked again
 
+> Area: finality.
+
 **Found by** reading the code of [an earlier fix](trust-during-handback-loses-payments.md), and shown by `epochs/trust-before-a-read-node-has-linked`.
 
 **How it showed.** The order came a second after the validators had started. The read node that held the last final payment linked a moment later, and the payment was gone.

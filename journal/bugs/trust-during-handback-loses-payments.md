@@ -1,5 +1,7 @@
 # `disk trust` on another validator cut a read node's handback short
 
+> Area: finality.
+
 **Found by** an independent test of the epochs: `epochs/trust-during-handback-loses-payments`.
 
 **How it showed.** Two disks of three were lost, and a read node was handing 30 s of blocks back over a thin link. The validator that it followed refused `disk trust`, but the next one obeyed. Final payments were given up, and the chain halted on the fork.

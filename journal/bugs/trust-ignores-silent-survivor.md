@@ -1,5 +1,7 @@
 # `disk trust` made empty disks proven if the survivor was silent just then
 
+> Area: finality.
+
 **Found by** a test that followed the leads in the core: `leads-core/trust-ignores-silent-survivor`.
 
 **How it showed.** Two of three disks were lost. The survivor was paused while the operators gave their orders, and the empty disks resumed without a final payment that it held.

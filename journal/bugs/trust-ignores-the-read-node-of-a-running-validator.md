@@ -1,5 +1,7 @@
 # `disk trust` gave up what the read node of a running validator held
 
+> Area: finality.
+
 **Found by** reading the code of [an earlier fix](disk-trust-then-fork-halt.md), and shown by `epochs/trust-ignores-the-read-node-of-a-running-validator`.
 
 **How it showed.** One validator of three was cut off while the others finalized a payment and then lost their disks. A read node held the payment, and reached only the first. The order to an empty validator was obeyed, and the payment was given up.

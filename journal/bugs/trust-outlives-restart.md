@@ -1,5 +1,7 @@
 # An order to trust a disk outlived the restart that should end it
 
+> Area: finality.
+
 **Found by** independent tests of the disks and of the operators' tools: `disks/trust-outlives-restart` and `operator/disk-trust-outlives-restart`.
 
 **How it showed.** An operator vouched for a disk, saw that it was a backup, and restarted the validator to take that back. The disk still counted as proven, and the chain resumed without a final payment.

@@ -1,5 +1,7 @@
 # The tutorial's shop handed an order over after its payment was revoked
 
+> Area: clients.
+
 **Found by** a model's comparison of the documents with each other.
 
 **How it showed.** In a test, a `payment.received` that came after its own `payment.revoked` was booked.

@@ -1,5 +1,7 @@
 # The tutorial's shop lost an order if one save failed
 
+> Area: clients.
+
 **Found by** an independent test of the clients: `leads-clients/tutorial-shop-never-hands-over`.
 
 **How it showed.** The disk was full when a webhook first came. The repeat was answered as "seen already", and the paid order was never handed over, though the book said that it was.

@@ -1,5 +1,7 @@
 # The tutorial's shop took an order without a name
 
+> Area: clients.
+
 **Found by** an independent test of the SDK.
 
 **How it showed.** It could be paid, but never handed over.

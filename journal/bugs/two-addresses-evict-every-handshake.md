@@ -1,5 +1,7 @@
 # Two addresses closed everybody's TLS handshakes
 
+> Area: strangers.
+
 **Found by** an independent test of the clients: `clients/two-addresses-evict-every-handshake`.
 
 **How it showed.** Two addresses filled an open node that had an access file, and went on connecting. No wallet 40 ms away got in.

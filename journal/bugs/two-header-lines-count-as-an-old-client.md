@@ -1,5 +1,7 @@
 # A client that offered its subprotocols on two lines was refused as too old
 
+> Area: answers.
+
 **Found by** an independent test of [refusing old programs](../refusing-old-programs.md).
 
 **How it showed.** A client offered the compact encoding and JSON in two header lines, as HTTP allows, and got `this client is too old`.

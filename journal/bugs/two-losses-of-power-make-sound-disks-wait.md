@@ -1,5 +1,7 @@
 # After two losses of power, sound disks waited for a lock that their logs held
 
+> Area: halts.
+
 **Found by** an independent test of [the fix that caused it](copies-forget-a-proven-read-node.md): `epochs/two-losses-of-power-make-sound-disks-wait`.
 
 **How it showed.** Three validators lost power twice within a few seconds. A read node showed them the last lock, which none had saved, and then lost it too. The chain stood still until `disk trust`.

@@ -1,5 +1,7 @@
 # Two slips in a restart could undo final blocks
 
+> Area: finality.
+
 **Found by** the project's own reviews. The manual warned of both.
 
 **How it showed.** A restart that had been sent was cancelled with an old copy of the submitter's key. After a cold start, the freed validators voted, and a removed one locked their votes. The proof then turned up, and they entered its epoch.

@@ -1,5 +1,7 @@
 # Two sources could keep a third from a far upstream's sub-blocks
 
+> Area: strangers.
+
 **Found by** reading [an earlier fix](stranger-hides-a-gap.md). It has no script, and was shown only on a network in memory.
 
 **How it showed.** Two addresses kept a read node's four places for sub-blocks taken, and each fetch took a second. A third address got `overloaded`.

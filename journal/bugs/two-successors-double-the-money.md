@@ -1,5 +1,7 @@
 # A second successor could be signed
 
+> Area: finality.
+
 **Found by** an independent test of recovery.
 
 **How it showed.** `export` ran twice before either act was announced. The same operator signed both, and the same money was sealed in each.
@@ -13,3 +15,5 @@ To derive the successor's id from the end would be worse: two exports with diffe
 **Cost.** A small file for each key and ended chain. A successor must be announced before it begins. With `--alone` no node is left to ask, so copies of the keys can still begin a second.
 
 **Test.** `TestAKeySignsOneSuccessorOfAChain` and `TestOnlyTheSuccessorThatTheEndedNodesTakeCanBeBegun`.
+
+**What was open at commit 55fcbc4c.** Copies of the operators' keys that lack their `.successor` files can sign a second successor. That doubles the money if it is exported with `--alone`, or announced only to nodes that never saw the first. Shown by `TestKnownIssueACopyOfAKeySignsASecondSuccessor`.

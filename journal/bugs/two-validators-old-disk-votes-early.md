@@ -1,5 +1,7 @@
 # In a committee of two, an old disk was its own witness
 
+> Area: finality.
+
 **Found by** an independent test of the epochs: `epochs/two-validators-old-disk-votes-early`.
 
 **How it showed.** A validator on a backup could not reach the other at first. It voted long before it had caught up, and its lane then dropped every payment.

@@ -1,5 +1,7 @@
 # Blocking UDP on a running chain dropped accepted payments
 
+> Area: halts.
+
 **Found by** an independent test of the core (`history/udp-block-drops-accepted`).
 
 **How it showed.** With TCP perfect, nothing was final for up to 1.9 s, and 65 to 190 accepted payments were dropped.

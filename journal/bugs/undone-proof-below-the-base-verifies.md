@@ -1,5 +1,7 @@
 # After a restart had settled a fork, the losing side's proofs still verified
 
+> Area: finality.
+
 **Found by** an independent test of restarts and forks: `epochs/undone-proof-below-the-base-verifies`.
 
 **How it showed.** The operators kept the longer side of a fork. A proxy replayed the losing side's answer about a payment, and a client that knew of the restart called it final.

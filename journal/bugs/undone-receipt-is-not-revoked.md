@@ -1,5 +1,7 @@
 # A receipt that a forced restart had undone was not called revoked
 
+> Area: clients.
+
 **Found by** an independent test of the epochs: `epochs/undone-receipt-is-not-revoked`.
 
 **How it showed.** A till asked the restarted chain about a provisional receipt, with its cursor. While that chain was shorter than the undone one, the answer was `dropped` without `revoked`.

@@ -1,5 +1,7 @@
 # An undone receipt was not called revoked if its side had reached the restart's epoch
 
+> Area: answers.
+
 **Partly open:** see [the known issues](../../docs/known-issues.md#clients).
 
 **Found by** an independent test of the epochs: `epochs/undone-receipt-of-the-restarts-epoch-is-not-revoked`.
@@ -16,3 +18,5 @@ Naming the branch in the cursor would cure it, but earlier nodes refuse such a c
 **Cost.** None.
 
 **Test.** `TestARemovedValidatorsReceiptIsRevokedEvenIfItsEpochHasTheRestartsNumber` and `TestKnownIssueAnUndoneCursorLooksLikeOneThatIsAhead` in `internal/state/replica`.
+
+**What was open at commit 55fcbc4c.** While a chain is shorter than a side that a forced restart of 0.1.0 undid, a provisional receipt from that side can get its true verdict without `revoked`. Shown by `TestKnownIssueAnUndoneCursorLooksLikeOneThatIsAhead`.

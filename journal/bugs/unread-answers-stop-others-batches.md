@@ -1,5 +1,7 @@
 # One address that read nothing stopped everybody's batches of payments
 
+> Area: strangers.
+
 **Found by** an independent test of the clients: `clients/unread-answers-stop-others-batches`.
 
 **How it showed.** A stranger asked for blocks on 60 WebSockets, and read none. Another address had 20 of 20 batches of 50 payments refused.

@@ -1,5 +1,7 @@
 # Damage that nobody read went unseen, and the last sound holder could be removed
 
+> Area: storage.
+
 **Found by** an independent test of the operator's tools: `operator/unread-damage-goes-unseen`. `operator/damaged-holder-counts-for-a-removal` shows the loss.
 
 **How it showed.** With a bit flipped in its old signed payments, a validator said that it lacked nothing. The removal of the only validator with a sound copy was accepted.
@@ -16,3 +18,5 @@ So when every validator with a long history has just restarted, a removal waits 
 just after a removal as just before. But a removal [now waits for a new round](known-new-damage-counts-as-held.md). Checkpoints are not scrubbed, since they are replaced every 30 s.
 
 **Test.** `TestDamageThatNobodyReadsIsFoundAndMended` and `TestAHolderCountsOnlyOnceItHasReadItsHistoryBack` in `internal/node/backfill`. `TestKnownIssueAnObjectWithWrongBytesCountsAsHeldUntilItIsRead` in `internal/state/store` shows what is left.
+
+**What was open at commit 55fcbc4c.** Wrong bytes under a running node are found only when it next reads them. One round takes 17 hours or more for each terabyte, and in a bucket four weeks. Keep two archives. Shown by `TestKnownIssueAnObjectWithWrongBytesCountsAsHeldUntilItIsRead`.

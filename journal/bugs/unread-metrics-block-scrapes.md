@@ -1,5 +1,7 @@
 # Eight connections that did not read blocked the metrics
 
+> Area: strangers.
+
 **Found by** an independent test of hostile input: `input/unread-metrics-block-scrapes`.
 
 **How it showed.** Every scrape got 503 for as long as they stayed open.

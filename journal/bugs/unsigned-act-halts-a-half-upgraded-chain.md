@@ -1,5 +1,7 @@
 # An unsigned act halted a half-upgraded chain
 
+> Area: halts.
+
 **Found by** an independent test of upgrades.
 
 **How it showed.** A stranger sent a new validator an unsigned `end` for an old validator's lane. The old one could not decode it, and banned its honest peer.

@@ -1,5 +1,7 @@
 # An unsigned act from anybody made the validators ban each other
 
+> Area: strangers.
+
 **Found by** independent tests of hostile input and of the ledger: `input/unsigned-act-halts-chain` and `ledger/unsigned-act-halts-chain`.
 
 **How it showed.** A client with no key sent an unsigned change of validators to one validator, for the lane of another. The first then banned the second for 2 s. Repeated for every pair of seven, that stopped nearly all payments.

@@ -1,5 +1,7 @@
 # A record that could not be written revived the removed half
 
+> Area: finality.
+
 **Found by** an independent test of the fixes to rejoining: `epochs/unwritten-record-rejoins-the-removed`.
 
 **How it showed.** The volume with a validator's record was full while a restart removed two of four. That validator later lost its data, and reached only the removed two. The same money was final on two chains.

@@ -1,5 +1,7 @@
 # A record that could not be written vouched for a backup of an ended epoch
 
+> Area: finality.
+
 **Found by** the project's own search for [the same mistake](unwritten-record-rejoins-the-removed.md) elsewhere, and shown on real processes by `epochs/unwritten-record-vouches-for-a-backup`.
 
 **How it showed.** The volume with the founders' records was full while three validators became seven. Two founders then got backups of their data, and were cut off with the third. The same money was final in epochs 0 and 4.

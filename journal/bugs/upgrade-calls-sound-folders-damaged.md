@@ -1,5 +1,7 @@
 # An upgrade or a rollback called sound folders damaged
 
+> Area: storage.
+
 **Found by** an independent test of epochs: `epochs/upgrade-calls-sound-folders-damaged`.
 
 **How it showed.** On a chain that had been restarted by keys, every node set its folder aside after an upgrade, and started empty. After `act cancel`, a rollback did the same.

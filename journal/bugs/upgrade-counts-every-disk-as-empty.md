@@ -1,5 +1,7 @@
 # An upgrade with a stop of over 15 s counts every disk as empty
 
+> Area: halts.
+
 **Still open.** A cure was tried, and taken out again, because it made two chains.
 
 **Found by** an independent test of the epochs: `epochs/upgrade-counts-every-disk-as-empty`. A reboot does the same: `epochs/known-upgrade-with-a-reboot`.

@@ -1,5 +1,7 @@
 # An upgrade calls sound disks copies, if an earlier build has waited on them
 
+> Area: halts.
+
 **Found by** an independent test of the epochs: `epochs/upgrade-during-a-wait-calls-sound-disks-copies`. [An earlier fix](backups-resume-while-a-read-node-is-down.md) had brought it in.
 
 **How it showed.** All hosts rebooted. Two validators of three came back on 7ed8af3f, and waited for the third. After the upgrade those two said `This disk is an old copy`, and the chain waited for an order.

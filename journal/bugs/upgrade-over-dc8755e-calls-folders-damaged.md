@@ -1,5 +1,7 @@
 # A second upgrade called sound folders damaged
 
+> Area: storage.
+
 **Found by** an independent test of upgrades: `epochs/upgrade-over-dc8755e-calls-folders-damaged`.
 
 **How it showed.** On a chain that had been restarted by keys, every node set its folder aside after the upgrade, and started empty.

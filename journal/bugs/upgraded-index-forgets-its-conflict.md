@@ -1,5 +1,7 @@
 # An upgraded index vouched for payments that a restart had undone
 
+> Area: index.
+
 **Found by** an independent test of two earlier fixes: `clients/upgraded-index-forgets-its-conflict` and `clients/upgraded-index-vouches-beside-its-abandoned-node`.
 
 **How it showed.** An index that had saved a conflict dropped it when it was upgraded, and announced an undone payment. One that was upgraded during a halt went on calling an undone sale final, beside a node that showed it the restart.

@@ -1,5 +1,7 @@
 # A validator could not fetch history that only an archive node had
 
+> Area: storage.
+
 **Found by** reading the sources of the backfill: `operator/validators-never-ask-an-archive` shows it.
 
 **How it showed.** A validator whose `retain-bodies` was raised reported missing blocks for good, although an archive had them.

@@ -1,5 +1,7 @@
 # A node could ask the wrong source for one partial block for ever
 
+> Area: storage.
+
 **Found by** an independent test of the operator's tools: `operator/validators-never-fetch-one-body-from-their-archive`.
 
 **How it showed.** With some signed payments lost for good, validators never fetched those just under the hole from the archive that held them, or from a peer while the archive was down.

@@ -1,5 +1,7 @@
 # A stolen key that had revoked itself left the thief a key and a guardian
 
+> Area: ledger.
+
 **Found by** an independent test of version 4's origins, before their release.
 
 **How it showed.** A stolen owner key added another and revoked itself. The other added a paying key and a guardian. The owner revoked the stolen key, as the manual says. The paying key still spent 5,000.00, and the guardian took the account.

@@ -1,5 +1,7 @@
 # `verify` called a sound folder damaged after its retention was raised
 
+> Area: storage.
+
 **Found by** an independent test of the operator's tools: `operator/verify-calls-pruned-damaged`.
 
 **How it showed.** It exited with 7 at a block whose signed payments had been dropped on purpose.

@@ -1,5 +1,7 @@
 # `verify` called the losing side's sound folder false
 
+> Area: storage.
+
 **Found by** an independent test of forks and restarts: `epochs/verify-calls-the-losing-side-false`.
 
 **How it showed.** After a restart had settled a fork, `verify` exited with 7 on the only record of the undone payments.

@@ -1,5 +1,7 @@
 # `verify` counted holds as issued money
 
+> Area: storage.
+
 **Found by** an independent test of the ledger.
 
 **How it showed.** After one hold of 100.00 it reported 100.00 issued and 100.00 redeemed, on a chain without an issuer.

@@ -1,5 +1,7 @@
 # `verify --from` passed a folder whose index was damaged
 
+> Area: storage.
+
 **Found by** a review of what `verify` reads: `operator/verify-from-skips-the-index`.
 
 **How it showed.** One bit was flipped in the index of payment ids. `verify --from 2` exited with 0. A node that prunes can only be verified in that way.

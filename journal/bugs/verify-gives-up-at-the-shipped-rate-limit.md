@@ -1,5 +1,7 @@
 # `verify --node` gave up at a node with the shipped rate limit
 
+> Area: storage.
+
 **Found by** an independent test of the operator's tools: `operator/verify-gives-up-at-the-shipped-rate-limit`.
 
 **How it showed.** On a sound, idle archive it stopped within seconds, with `rate_limited`.

@@ -1,5 +1,7 @@
 # `verify` passed a bucket that had lost a volume which the disk still had
 
+> Area: storage.
+
 **Found by** an independent test of the operator's tools.
 
 **How it showed.** `verify --data --bucket` exited with 0, and a disk that was then refilled lacked that history.

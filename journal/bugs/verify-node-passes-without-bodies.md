@@ -1,5 +1,7 @@
 # `verify --node` vouched for signed payments that the node did not hold
 
+> Area: storage.
+
 **Found by** an independent test of the operator's tools: `operator/verify-node-passes-without-bodies`.
 
 **How it showed.** A read node that was meant as an archive, and held no sub-block, verified.

@@ -1,5 +1,7 @@
 # `verify --node` timed out on a busy chain
 
+> Area: storage.
+
 **Found by** an independent test of the operator's tools: `operator/verify-node-times-out`.
 
 **How it showed.** From a host with 16 cores, over 100 Mbit/s, a sound chain failed with `the node did not answer kestrel_block in time`.

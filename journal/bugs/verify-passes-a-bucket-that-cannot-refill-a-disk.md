@@ -1,5 +1,7 @@
 # `verify` passed a bucket that could not refill a disk
 
+> Area: storage.
+
 **Found by** an independent test of storage.
 
 **How it showed.** One bit was wrong in the bucket's copy of a table. `verify` passed, and the archive then exited at each start on a new disk.

@@ -1,5 +1,7 @@
 # `verify` passed an ended archive that lacked kept blocks
 
+> Area: storage.
+
 **Found by** an independent test of the operator's tools.
 
 **How it showed.** An archive was cut off before the end. It verified, without a sealed payment that the successor keeps.

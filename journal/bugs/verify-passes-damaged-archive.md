@@ -1,5 +1,7 @@
 # `verify` passed a damaged archive
 
+> Area: storage.
+
 **Found by** an independent test of the operator's tools: `operator/verify-passes-damaged-archive`.
 
 **How it showed.** With one bit flipped in the index of ids, `verify --data` exited with 0. A validator that was restored from that archive exited at each look-up.

@@ -1,5 +1,7 @@
 # `verify` could not open a read-only snapshot
 
+> Area: storage.
+
 **Found by** an independent test of the operator's tools: `operator/verify-read-only-snapshot`.
 
 **How it showed.** It exited with `rows/LOCK: read-only file system`.

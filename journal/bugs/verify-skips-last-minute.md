@@ -1,5 +1,7 @@
 # `verify` left out the last minute in silence
 
+> Area: storage.
+
 **Found by** an independent test of earlier leads: `leads-core/verify-skips-last-minute`.
 
 **How it showed.** A validator's copy that was final up to block 35 gave "verified 8 blocks", and exit 0.

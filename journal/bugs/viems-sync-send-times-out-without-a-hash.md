@@ -1,5 +1,7 @@
 # In a halt, viem's synchronous send timed out without a hash
 
+> Area: answers.
+
 **Found by** an independent test of the clients.
 
 **How it showed.** In a halt of 12 s, `sendTransactionSync` threw a bare timeout, and the transfer then executed.

@@ -1,5 +1,7 @@
 # A wait for an Ethereum transfer failed at once at a node that had pruned
 
+> Area: clients.
+
 **Found by** an independent test of the clients: `clients/wait-for-a-transfer-gives-up-at-a-read-node`.
 
 **How it showed.** `Await` and `wait` ended as `pruned` within milliseconds, for transfers that were paid a moment later.

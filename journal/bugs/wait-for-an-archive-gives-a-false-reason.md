@@ -1,5 +1,7 @@
 # A wait for an archive gave a false reason, or none
 
+> Area: storage.
+
 **Found by** an independent test of the operator's tools: `operator/wait-for-an-archive-gives-a-false-reason`.
 
 **How it showed.** The validators pruned, and their archive was down. The removal of the one that had pruned least was refused, with the advice to wait until `kestrel_missing_blocks` was 0, which it was everywhere.

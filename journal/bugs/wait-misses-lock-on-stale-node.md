@@ -1,5 +1,7 @@
 # A wait at a stale node slept through its lock
 
+> Area: answers.
+
 **Found by** an independent check of recorded histories: `history/wait-misses-lock-on-stale-node`.
 
 **How it showed.** A `while_stale` wait ran to its timeout, though the node had locked the receipt seconds before.

@@ -1,5 +1,7 @@
 # Two addresses kept refilling the budget for unread answers
 
+> Area: strangers.
+
 **Found by** an independent test of the clients: `clients/waiting-batches-refill-the-answer-budget`.
 
 **How it showed.** They kept 15,000 small batches open, each with one waiting call. Half of a third address's large batches were refused.

@@ -1,5 +1,7 @@
 # A client that only paid or waited stayed with removed validators
 
+> Area: clients.
+
 The fix has been [superseded](known-new-client-believes-removed-validators.md).
 
 **Found by** a review of [the fix for subscribers](index-ignores-a-restart-that-its-second-node-reports.md): `clients/waiting-client-ignores-a-restart`.

@@ -1,5 +1,7 @@
 # A query that had waited called a stale index current
 
+> Area: index.
+
 **Found by** a review of the index's limits: `clients/waiting-query-calls-the-index-current`.
 
 **How it showed.** A query waited for the database, and meanwhile the index's only node died. Over 5 s later the answer said `"stale": false`. A conflict that began in that time was missed too.

@@ -1,5 +1,7 @@
 # After a silent break, waits for requests still took the connection that they needed
 
+> Area: clients.
+
 **Found by** an independent test of [an earlier fix](waits-take-the-connection-that-they-need.md): `clients/waits-take-the-connection-after-a-reboot`.
 
 **How it showed.** A shop with ten connections waited for twelve requests, and its node's host rebooted. All were paid, and none of the Go client's waits returned.

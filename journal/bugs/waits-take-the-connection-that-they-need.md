@@ -1,5 +1,7 @@
 # Waits for requests took all a token's connections, and then lacked one for their proofs
 
+> Area: clients.
+
 **Found by** an independent test of the clients: `clients/waits-take-the-connection-that-they-need`.
 
 **How it showed.** A shop with ten connections waited for twelve requests, and its node was restarted. All were paid, and no wait returned.

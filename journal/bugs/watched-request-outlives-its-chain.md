@@ -1,5 +1,7 @@
 # A watched link of an ended chain got no `request.expired` for up to 90 days
 
+> Area: index.
+
 **Found by** an independent test of the index.
 
 **How it showed.** `/v1/request` said `expired` at once, and no message came.

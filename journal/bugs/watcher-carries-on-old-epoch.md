@@ -1,5 +1,7 @@
 # A rule that spared a wait for newcomers let two chains run
 
+> Area: finality.
+
 **Found by** an independent test of the fixes to rejoining (`epochs/watcher-carries-on-old-epoch` and `epochs/watcher-misses-newcomers-vote`).
 
 **How it showed.** With two disks of five lost, three validators carried on an epoch that had ended, and the same money was final twice. In the second script a final payment was undone after most disks were lost, where the chain should have waited.

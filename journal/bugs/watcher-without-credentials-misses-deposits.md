@@ -1,5 +1,7 @@
 # A watcher without credentials missed its deposits
 
+> Area: answers.
+
 **Found by** a review of the fix for [an expired login](expired-login-hides-deposits.md).
 
 **How it showed.** At a private node, a watcher whose library never sent its login got blocks without transfers, and no error.

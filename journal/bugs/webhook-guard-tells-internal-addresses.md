@@ -1,5 +1,7 @@
 # The webhooks' guard told shops internal addresses, and missed reserved networks
 
+> Area: strangers.
+
 **Found by** an independent test that followed the leads in the clients (`leads-clients/webhook-guard-tells-internal-addresses`).
 
 **How it showed.** A refusal said which address an internal name had. Four reserved networks were accepted.

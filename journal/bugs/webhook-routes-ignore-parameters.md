@@ -1,5 +1,7 @@
 # The webhook routes ignored unknown parameters, and acted
 
+> Area: index.
+
 **Found by** an independent test of the index (`index/webhook-routes-ignore-parameters`).
 
 **How it showed.** `DELETE /v1/webhooks/{id}?message=…` deleted the whole endpoint, and `?only_failed=true` replayed delivered messages.

@@ -1,5 +1,7 @@
 # A list of pauses in the file of settings counted nanoseconds
 
+> Area: index.
+
 **Found by** an independent test of upgrades.
 
 **How it showed.** `webhooks-backoff = ["1m"]` was refused, and with `[60, 600]` every retry was used up at once.

@@ -1,5 +1,7 @@
 # An index that knew of a fork still called undone payments paid
 
+> Area: index.
+
 **Found by** an independent test of the index (`index/webhooks-for-undone-payments`).
 
 **How it showed.** After a forced restart had undone five sales, the index said so in its status, and then sent their webhooks at the level `final`.

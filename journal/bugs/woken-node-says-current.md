@@ -1,5 +1,7 @@
 # A node that woke from a pause told new subscribers that its old head was current
 
+> Area: answers.
+
 **Found by** an independent check of recorded histories: `history/woken-node-says-current`.
 
 **How it showed.** The answer to `kestrel_subscribe` said `stale`, and a heartbeat then took that back.

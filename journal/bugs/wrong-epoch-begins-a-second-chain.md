@@ -1,5 +1,7 @@
 # A wrong epoch in `resume` begins a second chain
 
+> Area: finality.
+
 **Found by** the project's own reviews, and shown by an independent test of recovery.
 
 **How it showed.** Three validators became five. The founders got new hosts and backups of epoch 0, could reach nobody else, and were given `resume --epoch 0`. The same money was sealed twice.
@@ -15,3 +17,5 @@ We first asked for it only if most hosts had no record. That missed hosts that a
 **Still open** if the number is too low, and no read node is in reach. To refuse 0 would end a network without read nodes at every power cut.
 
 **Test.** `TestAnOrderThatIsCheckedAgainstNothingIsRefused`, and `TestKnownIssueAWrongEpochResumesHostsThatHaveAllForgottenTheNext`.
+
+**What was open at commit 55fcbc4c.** Without anchors, a mistaken `resume` on whole images, which no read node reaches, can undo final payments. So can `--first` on rebuilt founders, before the genesis's last day. Stop all of those before you empty any. Shown by `TestKnownIssueAWrongEpochResumesHostsThatHaveAllForgottenTheNext`, `TestKnownIssueRebuiltFoundersBeginASecondChainAndRefillEachOther`.

@@ -1,5 +1,7 @@
 # The key of zeros could be an operator's, and anybody could sign for it
 
+> Area: strangers.
+
 **Found by** a test that followed the leads in the core: `leads-core/zero-key-is-everybodys`.
 
 **How it showed.** The operators appointed that key. A stranger then made itself an issuer with a signature of zeros.

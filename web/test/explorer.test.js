@@ -55,7 +55,8 @@ test("the overview shows the latest payments, and blocks in order as they come",
 });
 
 test("a moving list holds still under the pointer", async () => {
-  await page.hover(".blocks thead");
+  // The pointer must stay on the table if a pause of the machine brings up the banner, which pushes the page down.
+  await page.hover("table.blocks", { position: { x: 20, y: 70 } });
   await shows("#connection", /Paused|Behind/);
   const held = await column(".number");
   for (let polls = 0; polls < 3; polls++) await page.waitForResponse(/v1\/status/);

@@ -2,6 +2,7 @@
 import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
 import { createInterface } from "node:readline";
+import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 import { chromium } from "playwright-core";
 
@@ -21,7 +22,21 @@ export async function startIndex(t, devnet, ...flags) {
   return JSON.parse((await once(createInterface(index.stderr), "line"))[0]).url;
 }
 
-// kestrel runs a command that prints JSON.
-export const kestrel = async (...args) => JSON.parse((await promisify(execFile)(process.env.KESTREL, args)).stdout);
+// whenCurrent asks again while a node says that it is not current, as it must after a pause of the machine.
+export async function whenCurrent(ask, isStale) {
+  for (let tries = 1; ; tries++) {
+    const answer = await ask();
+    if (tries === 100 || !isStale(answer)) return answer;
+    await sleep(100);
+  }
+}
+
+// kestrel runs a command that prints JSON. One that finds no current node ends with 6, or with 1 if it has sent nothing yet.
+export async function kestrel(...args) {
+  const run = () => promisify(execFile)(process.env.KESTREL, args).catch((error) => error);
+  const ended = await whenCurrent(run, ({ code, stderr }) => code === 6 || (code === 1 && stderr.endsWith("the node is not current\n")));
+  if (ended instanceof Error) throw ended;
+  return JSON.parse(ended.stdout);
+}
 
 export const startBrowser = () => chromium.launch({ executablePath: process.env.CHROMIUM });

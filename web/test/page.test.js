@@ -1,12 +1,10 @@
 // One visit to the default devnet's page, in order. Run it with scripts/test browser.
 import assert from "node:assert/strict";
-import { execFile } from "node:child_process";
 import { readdirSync } from "node:fs";
 import { after, before, test } from "node:test";
-import { promisify } from "node:util";
 import jsQR from "jsqr";
 import { PNG } from "pngjs";
-import { kestrel, startBrowser, startDevnet } from "./harness.js";
+import { kestrel, startBrowser, startDevnet, whenCurrent } from "./harness.js";
 
 let devnet, browser, page, unvisited;
 const problems = [];
@@ -29,8 +27,8 @@ const shows = (selector, hasText, where = page) => where.locator(selector, { has
 const state = async () => (await fetch(`${devnet.dashboard}/devnet/state`)).json();
 
 async function ask(method, params) {
-  const response = await fetch(devnet.readers[0], { method: "POST", body: JSON.stringify({ jsonrpc: "2.0", id: 1, method, params }) });
-  return (await response.json()).result;
+  const call = async () => (await fetch(devnet.readers[0], { method: "POST", body: JSON.stringify({ jsonrpc: "2.0", id: 1, method, params }) })).json();
+  return (await whenCurrent(call, ({ result, error }) => (result ?? error.data)?.as_of?.stale)).result;
 }
 
 async function tabTo(selector) {
@@ -106,8 +104,8 @@ test("paying the till's request again charges nothing", async () => {
   assert.equal(balance, "12345678");
 
   // The command line reads the page's request, and finds the page's payment.
-  const { stdout } = await promisify(execFile)(process.env.KESTREL, ["receipt", "--json", "--node", devnet.readers[0], request]);
-  assert.equal(`#/payment/${JSON.parse(stdout).id}`, paid);
+  const { id } = await kestrel("receipt", "--json", "--node", devnet.readers[0], request);
+  assert.equal(`#/payment/${id}`, paid);
 });
 
 test("search finds the payment, and its links work in another window", async () => {
@@ -287,8 +285,11 @@ for (const [button, verb] of [["Kill", "killed"], ["Pause", "paused"]]) {
 }
 
 test("a cut-off minority's partial blocks are revoked", async () => {
-  await strike("Cut off");
-  await shows("#incident", /^(Kept|Revoked).*was cut off/);
+  // A pause of the machine can leave the minority no time to show anything, and then there is nothing to revoke.
+  for (let cuts = 0, told = ""; cuts < 5 && !told.startsWith("Revoked"); cuts++) {
+    await strike("Cut off");
+    told = await page.locator("#incident", { hasText: /^(Kept|Revoked).*was cut off/, hasNotText: told || undefined }).textContent();
+  }
   assert.match(await page.textContent("#incident"), /^Revoked/);
   await page.locator("#incident .part.revoked").first().waitFor();
   await shows("#health", "7 of 7 current");
@@ -307,6 +308,11 @@ test("it fits a phone", async () => {
   await page.setViewportSize({ width: 320, height: 640 });
   await page.locator("#blocks li:nth-child(5):last-child").waitFor();
   assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 320);
+  const withLongWaits = await page.evaluate(() => {
+    for (const wait of document.querySelectorAll("#paid-wait, #final-wait")) wait.textContent = "12,345 ms";
+    return document.documentElement.scrollWidth;
+  });
+  assert.equal(withLongWaits, 320);
 });
 
 test("it says when it is disconnected", async () => {

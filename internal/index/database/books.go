@@ -18,14 +18,18 @@ import (
 // members. So when they change, the payments of those who came or went are recounted: taken back under their former labels, and added anew.
 type Books struct {
 	db     *DB
+	scope  Scope
 	cached atomic.Pointer[membership]
 }
 
 // NewBooks returns the database's books. Something must keep calling Count.
-func NewBooks(db *DB) *Books { return &Books{db: db} }
+func NewBooks(db *DB, scope Scope) *Books { return &Books{db: db, scope: scope} }
 
 // ErrCounting means that the books have yet to catch up with the payments, or with a change to a group.
 var ErrCounting = errors.New("the index is still adding up the payments of a new or changed group, or waits for the seals that you asked for")
+
+// ErrLongEdge means that a period begins or ends within a busy quarter of an hour.
+var ErrLongEdge = errors.New("the index keeps sums by the quarter of an hour, and has too many payments to add up a part of this one: begin and end at :00, :15, :30 or :45")
 
 // One step reads a segment's rows in so many batches. A query adds up to batchesOfTail batches that have yet to be counted.
 const batchesPerSegment, batchesOfTail = 16, 4
@@ -60,6 +64,7 @@ type countingStep struct {
 	*View
 	bookmark
 	members *membership
+	scope   Scope
 	batch   int
 	sums    flowSums
 	changes [][]any
@@ -70,7 +75,7 @@ func (b *Books) Count(ctx context.Context, groups []*access.Group) (more bool, e
 	var before bookmark
 	var step countingStep
 	err = b.db.View(ctx, func(ctx context.Context, v *View) (err error) {
-		step = countingStep{View: v, batch: b.batch(), sums: flowSums{}}
+		step = countingStep{View: v, scope: b.scope, batch: b.batch(), sums: flowSums{}}
 		if before, step.members, err = b.open(ctx, v); err == nil {
 			step.bookmark = before
 			more, err = step.plan(ctx, groups)
@@ -139,8 +144,12 @@ func (s *countingStep) recountSome(ctx context.Context, span Span) (reached Posi
 		s.sums.add(m, s.members.formerLabelOf, -1)
 		s.sums.add(m, s.members.labelOf, 1)
 	}
+	byKeys := true
+	for account := range s.members.former {
+		byKeys = byKeys && s.scope.findsAllOf(account)
+	}
 	later := slices.DeleteFunc(slices.Clone(s.segments), func(in segment) bool { return in.firstSeq <= span.From.seq() })
-	for count := min(mostKeys/max(len(s.members.former), 1), len(later)+1); count > 0; count /= 2 {
+	for count := min(mostKeys/max(len(s.members.former), 1), len(later)+1); count > 0 && byKeys; count /= 2 {
 		some := span
 		if count <= len(later) {
 			some.To = min(span.To, PositionOf(later[count-1].firstSeq, 0))
@@ -179,7 +188,7 @@ func (s *countingStep) positionsOfChanged(ctx context.Context, span Span) (posit
 	return positions, nil
 }
 
-// flows returns those of the final payments between two quarters of an hour. They are right as far as they concern the groups.
+// flows returns those of the final payments between two times. They are right as far as they concern the groups.
 func (b *Books) flows(ctx context.Context, v *View, groups []*access.Group, from, to api.Timestamp) ([]Flow, error) {
 	mark, members, err := b.open(ctx, v)
 	if err != nil {
@@ -190,24 +199,29 @@ func (b *Books) flows(ctx context.Context, v *View, groups []*access.Group, from
 	if v.onlySealed && to > v.FinalTime && mark.counted > v.AtLevel(chain.Sealed).To {
 		return nil, ErrCounting // The stored sums of the latest quarter include payments that have no seal yet.
 	}
-	tail, err := v.Between(ctx, from, to)
-	if err != nil {
-		return nil, err
+	if to > v.FinalTime { // Nothing later has been counted.
+		to = quarterAfter(v.FinalTime + 1)
 	}
-	tail = tail.Within(v.AtLevel(chain.Final)).Within(Span{mark.counted, tail.To})
-	const inTail = "position >= $1 AND position < $2"
-	tooLong, err := collect(ctx, v.tx, func(one *int) []any { return []any{one} },
-		"SELECT 1 FROM payments WHERE outcome = 'paid' AND "+inTail+" LIMIT 1 OFFSET $3", int64(tail.From), int64(tail.To), batchesOfTail*b.batch())
-	if err != nil {
-		return nil, err
-	} else if len(tooLong) > 0 {
-		return nil, ErrCounting
+	first, sums := min(quarterAfter(from), to), flowSums{}
+	last := max(to/quarterMS*quarterMS, first)
+	for _, part := range []struct {
+		from, to api.Timestamp
+		after    Position
+		tooLong  error
+	}{{from, first, 0, ErrLongEdge}, {first, last, mark.counted, ErrCounting}, {last, to, 0, ErrLongEdge}} {
+		if part.from >= part.to {
+			continue
+		}
+		span, err := v.Between(ctx, part.from, part.to)
+		if err != nil {
+			return nil, err
+		}
+		span = span.Within(v.AtLevel(chain.Final)).Within(Span{part.after, span.To})
+		if err := b.addRows(ctx, v, sums, members, span, part.tooLong); err != nil {
+			return nil, err
+		}
 	}
-	sums := flowSums{}
-	if _, err := eachMovement(ctx, v.tx, func(m *movement) { sums.add(m, members.labelOf, 1) }, inTail, int64(tail.From), int64(tail.To)); err != nil {
-		return nil, err
-	}
-	flows, err := loadFlows(ctx, v.tx, max(from, v.Since), to)
+	flows, err := loadFlows(ctx, v.tx, max(first, v.Since), last)
 	for i, f := range flows {
 		flows[i].Source, flows[i].Target = members.spellOut(f.Source), members.spellOut(f.Target)
 	}
@@ -215,6 +229,23 @@ func (b *Books) flows(ctx context.Context, v *View, groups []*access.Group, from
 		flows = append(flows, Flow{key, sum})
 	}
 	return flows, err
+}
+
+// quarterAfter returns the first start of a quarter of an hour from a time on.
+func quarterAfter(t api.Timestamp) api.Timestamp { return (t + quarterMS - 1) / quarterMS * quarterMS }
+
+// addRows adds up payments that the table flows lacks, or has only together with others. It fails with tooLong if that would take seconds.
+func (b *Books) addRows(ctx context.Context, v *View, sums flowSums, members *membership, span Span, tooLong error) error {
+	const inSpan = "position >= $1 AND position < $2"
+	beyond, err := collect(ctx, v.tx, func(one *int) []any { return []any{one} },
+		"SELECT 1 FROM payments WHERE outcome = 'paid' AND "+inSpan+" LIMIT 1 OFFSET $3", int64(span.From), int64(span.To), batchesOfTail*b.batch())
+	if err != nil {
+		return err
+	} else if len(beyond) > 0 {
+		return tooLong
+	}
+	_, err = eachMovement(ctx, v.tx, func(m *movement) { sums.add(m, members.labelOf, 1) }, inSpan, int64(span.From), int64(span.To))
+	return err
 }
 
 // AllFlows is flows for all the groups that there are, and all issuers. It may still name a group that has been removed.

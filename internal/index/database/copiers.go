@@ -29,6 +29,8 @@ type entry struct {
 	parties    []party
 	trueRefund bool
 	in         segment
+	// sparse says that a key which would find nobody is left out.
+	sparse bool
 }
 
 func (db *DB) insertEntries(ctx context.Context, tx transaction, entries []entry) error {

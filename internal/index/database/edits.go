@@ -24,6 +24,8 @@ const (
 	leaves
 	// returns is for a member that is back so soon that its file may only have been half written.
 	returns
+	// rejoins is for a member that was missing when the index stopped, and whose line dates a later stay.
+	rejoins
 )
 
 // An editLog dates the edits of the groups' files as they are made, and keeps them until a Writer has saved them.

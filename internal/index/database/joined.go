@@ -1,6 +1,7 @@
 package database
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -18,6 +19,8 @@ type memberList struct {
 	// joined has the members and the absent ones. While the file is missing or faulty, it also has anybody.
 	joined map[chain.Address]Moment
 	absent access.Absences
+	// missing has the accounts that are saved as absent.
+	missing map[chain.Address]bool
 	// departed is saved in the table departures. It has the end of each membership, until the database has passed that.
 	departed map[stay]Moment
 }
@@ -45,8 +48,8 @@ func (l *memberList) replay(ctx context.Context, db *DB, tx transaction, edits [
 			l.departed[stay{e.account, joined}] = e.at
 		case e.kind == returns && known:
 			delete(l.departed, stay{e.account, joined})
-		case e.kind != leaves && (!known || hasLeft):
-			if p.hasPassed(e.at) {
+		case e.kind == rejoins, e.kind != leaves && (!known || hasLeft):
+			if e.kind != rejoins && p.hasPassed(e.at) { // A missing member's payments have been kept in a backlog.
 				e.at = now
 			}
 			l.joined[e.account], rows = e.at, append(rows, []any{l.name, e.account[:], int64(e.at.Locked), int64(e.at.Time)})
@@ -58,29 +61,34 @@ func (l *memberList) replay(ctx context.Context, db *DB, tx transaction, edits [
 			return err
 		}
 	}
-	if len(rows) == 0 {
-		return nil
-	}
-	return db.execEach(ctx, tx, `INSERT INTO joined (name, account, after_seq, after_ms) VALUES ($1, $2, $3, $4)
+	return db.execAny(ctx, tx, `INSERT INTO joined (name, account, after_seq, after_ms) VALUES ($1, $2, $3, $4)
 		ON CONFLICT (name, account) DO UPDATE SET after_seq = excluded.after_seq, after_ms = excluded.after_ms`, rows)
 }
 
-// unseenEdits returns the edits that the file dates, and that concern payments to come. It leaves alone an account whose edits the list has.
-func (l *memberList) unseenEdits(group *access.Group, p *Progress) (edits []edit) {
-	settled, left := map[chain.Address]bool{}, map[chain.Address]bool{}
-	for s := range l.departed {
-		settled[s.account] = true
+// unseenEdits returns the edits that the file dates, and that concern payments to come. It leaves out the stays that the list has ended.
+func (l *memberList) unseenEdits(group *access.Group, seen []edit, p *Progress) (edits []edit) {
+	ended, left, away := map[chain.Address]api.Timestamp{}, map[chain.Address]bool{}, maps.Clone(l.missing)
+	for s, at := range l.departed {
+		ended[s.account] = max(ended[s.account], at.Time)
+	}
+	for _, e := range seen {
+		delete(away, e.account)
 	}
 	before := func(t time.Time) Moment { return MomentAt(api.Timestamp(max(t.UnixMilli()-1, 0))) }
 	for _, s := range group.Stays {
-		switch _, known := l.joined[s.Account]; {
-		case settled[s.Account]:
-		case s.Until.IsZero():
-			if !known || left[s.Account] {
-				edits = append(edits, edit{s.Account, joins, before(s.Since)})
-			}
-		case !p.hasPassed(before(s.Until)):
-			edits, left[s.Account] = append(edits, edit{s.Account, joins, before(s.Since)}, edit{s.Account, leaves, before(s.Until)}), true
+		joined, known := l.joined[s.Account]
+		end, hasEnded := ended[s.Account]
+		since, stays := before(s.Since), s.Until.IsZero()
+		if hasEnded && since.Time <= end && (known || !stays) || !stays && p.hasPassed(before(s.Until)) {
+			continue
+		}
+		if away[s.Account] && since.Time > joined.Time {
+			edits = append(edits, edit{s.Account, rejoins, since})
+		}
+		if delete(away, s.Account); !stays {
+			edits, left[s.Account] = append(edits, edit{s.Account, joins, since}, edit{s.Account, leaves, before(s.Until)}), true
+		} else if !known || left[s.Account] {
+			edits = append(edits, edit{s.Account, joins, since})
 		}
 	}
 	for account := range left {
@@ -109,18 +117,19 @@ func loadMemberList(ctx context.Context, tx transaction, name string) (*memberLi
 	type row struct {
 		stay
 		departed bool
+		missing  bool
 		left     Moment
 	}
 	rows, err := collect(ctx, tx, func(r *row) []any {
-		return []any{bytesInto(r.account[:]), &r.joined.Locked, &r.joined.Time, &r.departed, &r.left.Locked, &r.left.Time}
-	}, `SELECT account, after_seq, after_ms, FALSE, 0, 0 FROM joined WHERE name = $1
-		UNION ALL SELECT account, after_seq, after_ms, TRUE, until_seq, until_ms FROM departures WHERE name = $1`, name)
-	l := &memberList{name: name, joined: make(map[chain.Address]Moment, len(rows)), departed: map[stay]Moment{}}
+		return []any{bytesInto(r.account[:]), &r.joined.Locked, &r.joined.Time, &r.departed, &r.missing, &r.left.Locked, &r.left.Time}
+	}, `SELECT account, after_seq, after_ms, FALSE, missing, 0, 0 FROM joined WHERE name = $1
+		UNION ALL SELECT account, after_seq, after_ms, TRUE, 0, until_seq, until_ms FROM departures WHERE name = $1`, name)
+	l := &memberList{name: name, joined: make(map[chain.Address]Moment, len(rows)), missing: map[chain.Address]bool{}, departed: map[stay]Moment{}}
 	for _, r := range rows {
 		if r.departed {
 			l.departed[r.stay] = r.left
-		} else {
-			l.joined[r.account] = r.joined
+		} else if l.joined[r.account] = r.joined; r.missing {
+			l.missing[r.account] = true
 		}
 	}
 	return l, err
@@ -163,17 +172,31 @@ func (l *memberList) add(ctx context.Context, db *DB, tx transaction, accounts [
 func (l *memberList) forgetRemoved(ctx context.Context, db *DB, tx transaction, group *access.Group) error {
 	l.absent = l.absent.After(slices.Collect(maps.Keys(l.joined)), group, time.Now())
 	delete(l.absent, anybody)
-	var rows [][]any
+	var removed, changed [][]any
+	missing := map[chain.Address]bool{}
 	for account := range l.joined {
-		if _, absent := l.absent[account]; !absent && !group.Has(account) {
+		_, absent := l.absent[account]
+		if absent {
+			missing[account] = true
+		}
+		if !absent && !group.Has(account) {
 			delete(l.joined, account)
-			rows = append(rows, []any{l.name, account[:]})
+			removed = append(removed, []any{l.name, account[:]})
+		} else if absent != l.missing[account] {
+			changed = append(changed, []any{l.name, account[:]})
 		}
 	}
-	if len(rows) == 0 {
+	l.missing = missing
+	return cmp.Or(db.execAny(ctx, tx, "DELETE FROM joined WHERE name = $1 AND account = $2", removed),
+		db.execAny(ctx, tx, "UPDATE joined SET missing = 1 - missing WHERE name = $1 AND account = $2", changed))
+}
+
+// execAny is execEach for a list that is mostly empty.
+func (db *DB) execAny(ctx context.Context, tx transaction, statement string, arguments [][]any) error {
+	if len(arguments) == 0 {
 		return nil
 	}
-	return db.execEach(ctx, tx, "DELETE FROM joined WHERE name = $1 AND account = $2", rows)
+	return db.execEach(ctx, tx, statement, arguments)
 }
 
 // followGroups brings up to date the lists of the groups that some endpoints name, and deletes the others.
@@ -205,9 +228,11 @@ func (a *audience) followGroups(ctx context.Context, tx transaction, before *aud
 	return err
 }
 
-// followGroup counts an edit that no running index has seen from its date in the file, or else from where the database has got.
+// followGroup counts an edit that no running index has seen from its date in the file. Without one, it fails.
 func (a *audience) followGroup(ctx context.Context, tx transaction, before *audience, name string, p *Progress) (list *memberList, err error) {
-	if list = before.lists[name]; list == nil || len(list.joined) == 0 {
+	list = before.lists[name]
+	resumes := list == nil
+	if resumes || len(list.joined) == 0 {
 		if list, err = loadMemberList(ctx, tx, name); err != nil {
 			return nil, err
 		}
@@ -219,8 +244,14 @@ func (a *audience) followGroup(ctx context.Context, tx transaction, before *audi
 	if err := list.replay(ctx, a.db, tx, a.edits[name], now, p); err != nil {
 		return nil, err
 	}
-	if group, _ := a.groups.Find(name); group != nil {
-		if err := list.replay(ctx, a.db, tx, list.unseenEdits(group, p), now, p); err != nil {
+	group, sound := a.groups.Find(name)
+	if group != nil {
+		if err := list.replay(ctx, a.db, tx, list.unseenEdits(group, a.edits[name], p), now, p); err != nil {
+			return nil, err
+		}
+	}
+	if resumes && sound && now != (Moment{}) {
+		if err := list.refuseUndated(group, a.edits[name], min(now.Time, p.FinalTime)); err != nil {
 			return nil, err
 		}
 	}

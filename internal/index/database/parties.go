@@ -94,21 +94,19 @@ func (e *entry) appendPartyRows(rows [][]any) [][]any {
 	return rows
 }
 
-// rowHashes returns the hashes in the keys of a payment's own row. On a side where
-// the row stands for no party, the last bit is flipped, so that no query for the address finds it.
-func (e *entry) rowHashes() (payer, payee, reference int64) {
+// rowKeys returns the keys of a payment's own row. On a side where the row stands for no party,
+// they are nil, or else have their last bit flipped, so that no query for the address finds it.
+func (e *entry) rowKeys() (payer, payee, reference any) {
 	r := e.Receipt
-	payer, payee, reference = hashOf(&r.Payer, "")^1, hashOf(&r.Payee, "")^1, hashOf(&r.Payee, r.Reference)^1
-	for _, p := range e.parties {
-		switch {
-		case !p.inOwnRow(r):
-		case p.side == Payer:
-			payer ^= 1
-		default:
-			payee, reference = payee^1, reference^1
+	key := func(side Side, account *chain.Address, reference string) any {
+		if slices.ContainsFunc(e.parties, func(p party) bool { return p.side == side && p.inOwnRow(r) }) {
+			return e.in.key(hashOf(account, reference))
+		} else if e.sparse {
+			return nil
 		}
+		return e.in.key(hashOf(account, reference) ^ 1)
 	}
-	return payer, payee, reference
+	return key(Payer, &r.Payer, ""), key(Payee, &r.Payee, ""), key(Payee, &r.Payee, r.Reference)
 }
 
 // spellOut sets the members that repeat a payment's details for readers of JSON.

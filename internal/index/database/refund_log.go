@@ -11,10 +11,10 @@ import (
 
 var refundLogColumns = []string{"position", "book", "bits", "tree", "amount", "account", "payment", "reference"}
 
-// appendRefundRow adds a row if the receipt has changed the tallies of an account in the scope.
-func (s Scope) appendRefundRow(rows [][]any, r *api.Receipt) [][]any {
+// appendRefundRow adds a row if the receipt has changed the tallies of its payer.
+func appendRefundRow(rows [][]any, r *api.Receipt) [][]any {
 	swap, counted := r.RefundSwap()
-	if !counted || r.Outcome != chain.Paid || !s.Holds(r.Payer) {
+	if !counted || r.Outcome != chain.Paid {
 		return rows
 	}
 	book := swap.Book

@@ -83,8 +83,21 @@ func (c *Config) checkAccount(ctx context.Context, account chain.Address) error 
 	switch {
 	case !grantOf(ctx).covers(account):
 		return failure(api.IndexForbidden, "the token is not for the account %v", account)
+	case c.Scope.Spreads(account):
+		return failure(api.IndexNotHeld, "the account %v is spread over all shares. Ask each for its history or totals with part=true", account)
 	case !c.Scope.Holds(account):
 		return failure(api.IndexNotHeld, "this index does not hold the account %v; /v1/status says which it holds", account)
+	}
+	return nil
+}
+
+// checkPart is checkAccount, unless only this share's part of a spread account is asked for.
+func (c *Config) checkPart(ctx context.Context, account chain.Address, part bool) error {
+	switch spread := c.Scope.Spreads(account); {
+	case !part || !grantOf(ctx).covers(account):
+		return c.checkAccount(ctx, account)
+	case !spread:
+		return badParameter("part", "this index does not spread the account %v", account)
 	}
 	return nil
 }

@@ -41,8 +41,8 @@ var operations = map[string]operation{
 	"GET /v1/payments/{id}/refunds":        {"refunds", "A page of a payment's refunds.", ofLists + "id", nil, api.RefundPage{}},
 	"GET /v1/payments/{id}/tally":          {"tally", "What a payee's next refund of a payment must show the ledger.", ofQueries + "id payee", nil, api.TallyAnswer{}},
 	"GET /v1/holds/{id}":                   {"hold", "A hold, with its captures and release.", ofQueries + "id", nil, api.HoldAnswer{}},
-	"GET /v1/accounts/{account}/payments":  {"history", "A page of an account's payments.", ofLists + "account from to tz direction reference", nil, api.PaymentPage{}},
-	"GET /v1/accounts/{account}/totals":    {"dailyTotals", "An account's final payments, added up by the day.", ofDays + "account", nil, api.DailyTotals{}},
+	"GET /v1/accounts/{account}/payments":  {"history", "A page of an account's payments.", ofLists + "account from to tz direction reference part", nil, api.PaymentPage{}},
+	"GET /v1/accounts/{account}/totals":    {"dailyTotals", "An account's final payments, added up by the day.", ofDays + "account part", nil, api.DailyTotals{}},
 	"GET /v1/accounts/{account}/balance":   {"balance", "An account's balance, from a current node.", "account level chain_id", nil, api.Balance{}},
 	"GET /v1/accounts/{account}/keys":      {"keys", "An account's keys and guardian, from a current node.", "account level chain_id", nil, api.Keys{}},
 	"GET /v1/accounts/{account}/statement": {"statement", "An account's opening and closing balances.", ofPeriods + "account", nil, api.StatementPage{}},
@@ -50,7 +50,8 @@ var operations = map[string]operation{
 	"GET /v1/groups":                       {"groups", "The groups that the token is for.", ofQueries, nil, api.Groups{}},
 	"GET /v1/groups/{group}/totals":        {"groupTotals", "The sums of the members' daily totals.", ofDays + "group", nil, api.DailyTotals{}},
 	"GET /v1/groups/{group}/statements":    {"groupStatements", "A page of the members' statements.", ofPeriods + "group limit.members page", nil, api.StatementPage{}},
-	"GET /v1/settlement":                   {"settlement", "A month's fees, and its flows between groups and issuers.", ofQueries + "month tz", nil, api.Settlement{}},
+	"GET /v1/settlement":                   {"settlement", "A month's fees, flows and positions, for groups and issuers.", ofQueries + "month tz", nil, api.Settlement{}},
+	"GET /v1/settlement/period":            {"settlementBetween", "The same for any period.", ofQueries + "from.given to.given tz", nil, api.Settlement{}},
 	"GET /v1/blocks":                       {"blocks", "A page of blocks, the newest first.", ofQueries + "limit page", nil, api.BlockPage{}},
 	"GET /v1/blocks/{number}":              {"block", "One block.", ofQueries + "number", nil, api.BlockAnswer{}},
 	"GET /v1/blocks/{number}/payments":     {"blockPayments", "A page of a block's payments.", ofLists + "number", nil, api.PaymentPage{}},
@@ -65,6 +66,7 @@ var operations = map[string]operation{
 // describeParameters lists them by their names. A name with several meanings goes on after a dot.
 func describeParameters(types apischema.Schemas) map[string]object {
 	const required, optional = true, false
+	const start, end = "The period's start: a date, a time in RFC 3339, or milliseconds since 1970.", "The period's end. A date is included, and a time is left out."
 	described := map[string]object{}
 	add := func(key string, isRequired bool, schema object, description string) {
 		name, _, _ := strings.Cut(key, ".")
@@ -78,7 +80,8 @@ func describeParameters(types apischema.Schemas) map[string]object {
 	add("account", required, like(chain.Address{}), "The account's address.")
 	add("chain_id", optional, like(chain.Hash{}), "The chain that you expect.")
 	add("direction", optional, oneOf("in", "out"), "Only what came in, or went out.")
-	add("from", optional, text, "The period's start: a date, a time in RFC 3339, or milliseconds since 1970.")
+	add("from", optional, text, start)
+	add("from.given", required, text, start)
 	add("from.day", required, date, "The first day.")
 	add("group", required, text, "The group's name.")
 	add("id", required, like(chain.ID{}), "A payment's id, or an Ethereum transaction's hash.")
@@ -92,11 +95,13 @@ func describeParameters(types apischema.Schemas) map[string]object {
 	add("order", optional, oneOf("asc", "desc"), "The oldest first, or the newest.")
 	add("outcome", optional, oneOf("paid", "declined", "any"), "Which payments to list.")
 	add("page", optional, text, "The member next of the previous answer.")
+	add("part", optional, object{"type": "boolean"}, "Ask for this share's part of an account that is spread over all shares.")
 	add("payee", required, like(chain.Address{}), "The account that is to refund its part of the payment.")
 	add("q", required, text, "A block's number, an address, a payment's id, or an Ethereum transaction's hash.")
 	add("reference", optional, text, "Only the payments with exactly this reference. Any payer can write any.")
 	add("state", optional, oneOf(api.MessagePending, api.MessageDelivered, api.MessageFailed, api.MessageCancelled), "Only the messages in this state.")
-	add("to", optional, text, "The period's end. A date is included, and a time is left out.")
+	add("to", optional, text, end)
+	add("to.given", required, text, end)
 	add("to.day", required, date, fmt.Sprintf("The last day, of at most %d.", mostDays))
 	add("tz", optional, text, "The dates' time zone, such as Europe/Berlin: UTC unless given.")
 	add("uri", required, text, "The request's URI.")

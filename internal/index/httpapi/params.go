@@ -99,6 +99,9 @@ func (p *params) choice(name, fallback string, choices ...string) string {
 	return text
 }
 
+// part reports whether the caller knows that it gets only this share's part of a spread account's payments.
+func (p *params) part() bool { return p.choice("part", "false", "true", "false") == "true" }
+
 // chainID returns the chain that the client expects, or zero if it names none.
 func (p *params) chainID() (id chain.Hash) {
 	p.decode("chain_id", &id)
@@ -151,6 +154,26 @@ func (p *params) period() (from, to api.Timestamp) {
 		p.refuse("to", "lies before from")
 	}
 	return from, to
+}
+
+// closedPeriod is period for one that must have both ends.
+func (p *params) closedPeriod() (from, to api.Timestamp) {
+	for _, name := range []string{"from", "to"} {
+		if !p.unread.Has(name) {
+			p.refuse(name, "must be given")
+		}
+	}
+	return p.period()
+}
+
+func (p *params) month() (from, to api.Timestamp) {
+	text, _ := p.text("month")
+	month, err := time.Parse("2006-01", text)
+	if err != nil {
+		p.refuse("month", "must be given, as a month such as 2027-01")
+	}
+	zone := p.zone()
+	return api.Timestamp(startOfDay(month, zone).UnixMilli()), api.Timestamp(startOfDay(month.AddDate(0, 1, 0), zone).UnixMilli())
 }
 
 func (p *params) instant(name string, fallback api.Timestamp, zone *time.Location, daysLater int) api.Timestamp {

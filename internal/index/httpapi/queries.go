@@ -182,12 +182,11 @@ func (s *snapshot) page(ctx context.Context, selection database.Selection, list 
 
 // present prepares payments for an answer.
 func (s *snapshot) present(ctx context.Context, payments []api.IndexedPayment) error {
+	if err := cmp.Or(s.MarkIncomplete(ctx, s.scope, payments), s.AddHoldStatus(ctx, payments, s.visible.To)); err != nil {
+		return err
+	}
 	for i := range payments {
 		s.Localize(&payments[i])
-		payments[i].RefundsIncomplete = s.scope.MayLackRefundsOf(&payments[i].Receipt.Receipt)
-	}
-	if err := s.AddHoldStatus(ctx, payments, s.visible.To); err != nil {
-		return err
 	}
 	return s.AddRefunded(ctx, payments, s.visible.To)
 }
@@ -234,7 +233,7 @@ func (s *snapshot) find(ctx context.Context, id chain.ID) (api.IndexedPayment, e
 	}
 	one := []api.IndexedPayment{payment}
 	err = s.present(ctx, one)
-	return one[0], err
+	return one[0], cmp.Or(err, s.checkHoldKnown(&one[0]))
 }
 
 // checkChain refuses a question about another chain. A zero id stands for whichever the index follows.
@@ -269,7 +268,8 @@ func (q *queries) status(*params) query {
 			status.Scope, status.Payments, status.Problem = q.Described, s.Stored(), cmp.Or(h.Problem, h.FailingTasks)
 		} else {
 			status.Limited = true
-			status.Scope.Accounts = slices.DeleteFunc(slices.Clone(g.accounts), func(a chain.Address) bool { return !q.Scope.Holds(a) })
+			// A home's accounts come and go, so a list would promise too much.
+			status.Scope.Accounts = slices.DeleteFunc(slices.Clone(g.accounts), func(a chain.Address) bool { return !q.Scope.Holds(a) || q.Scope.IsHome() })
 		}
 		return status, nil
 	}
@@ -394,6 +394,9 @@ func (q *queries) request(p *params) query {
 		if err := cmp.Or(otherChain, q.checkAccount(ctx, request.Payee), s.checkKept(api.TimeOf(request.Expiry.LastSlot()))); err != nil {
 			return nil, err
 		}
+		if err := s.narrowed(s.NarrowToRequest(ctx, request)); err != nil {
+			return nil, err
+		}
 		found, err := s.PaymentsOf(ctx, request, s.SpanOfRequest(request, s.visible.To), 1+api.MostExtraPayments+1)
 		if err != nil {
 			return nil, err
@@ -402,6 +405,7 @@ func (q *queries) request(p *params) query {
 		}
 		err = s.present(ctx, found)
 		payment, extra := &found[0], found[1:]
+		err = cmp.Or(err, s.checkHoldKnown(payment))
 		if s.asOf.Stale && payment.Hold != nil && payment.Hold.State == api.HoldOpen {
 			return nil, failure(api.IndexBehind, "the index is not current, so it cannot tell whether the request's hold is still open. %s", s.health.Problem)
 		}
@@ -454,12 +458,13 @@ func (q *queries) history(p *params) query {
 	selection, direction := p.selection("paid", "desc"), p.choice("direction", "", "in", "out")
 	sides := map[string][]database.Side{"in": {database.Payee}, "out": {database.Payer}, "": {database.Payee, database.Payer}}[direction]
 	from, to := p.period()
+	part := p.part()
 	reference, byReference := p.text("reference")
 	if err := chain.CheckReference(reference); err != nil {
 		p.refuse("reference", "%v", err)
 	}
 	return func(ctx context.Context, s *snapshot) (any, error) {
-		if err := q.checkAccount(ctx, account); err != nil {
+		if err := cmp.Or(q.checkPart(ctx, account, part), s.focus(ctx, to, account)); err != nil {
 			return nil, err
 		}
 		period, err := s.Between(ctx, from, to)
@@ -486,9 +491,9 @@ func (q *queries) history(p *params) query {
 func (q *queries) totals(p *params) query {
 	var account chain.Address
 	p.decode("account", &account)
-	midnights := p.midnights()
+	midnights, part := p.midnights(), p.part()
 	return func(ctx context.Context, s *snapshot) (any, error) {
-		if err := cmp.Or(q.checkAccount(ctx, account), s.checkKept(api.Timestamp(midnights[0].UnixMilli()))); err != nil {
+		if err := cmp.Or(q.checkPart(ctx, account, part), s.focusOnDays(ctx, midnights, account)); err != nil {
 			return nil, err
 		}
 		days, err := s.DailyTotals(ctx, account, midnights)

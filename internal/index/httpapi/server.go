@@ -180,6 +180,7 @@ func routes(config Config) map[string]route {
 		"GET /v1/groups/{group}/totals":        {ask(q.groupTotals), public | tenants},
 		"GET /v1/groups/{group}/statements":    {plain(q.groupStatements), public | tenants},
 		"GET /v1/settlement":                   {ask(q.settlement), public | tenants},
+		"GET /v1/settlement/period":            {ask(q.settlementBetween), public | tenants},
 
 		"GET /v1/payments":                 {ask(q.payments), public},
 		"GET /v1/blocks":                   {ask(q.blocks), public},

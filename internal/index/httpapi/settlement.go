@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	"kestrel/api"
 	"kestrel/chain"
@@ -13,16 +12,16 @@ import (
 	"kestrel/internal/index/database"
 )
 
-func (q *queries) settlement(p *params) query {
-	text, _ := p.text("month")
-	month, err := time.Parse("2006-01", text)
-	if err != nil {
-		p.refuse("month", "must be given, as a month such as 2027-01")
-	}
-	zone := p.zone()
-	from, to := api.Timestamp(startOfDay(month, zone).UnixMilli()), api.Timestamp(startOfDay(month.AddDate(0, 1, 0), zone).UnixMilli())
+func (q *queries) settlement(p *params) query { return q.settle(p.month()) }
+
+func (q *queries) settlementBetween(p *params) query { return q.settle(p.closedPeriod()) }
+
+func (q *queries) settle(from, to api.Timestamp) query {
 	return func(ctx context.Context, s *snapshot) (any, error) {
 		groups, err := q.groupsToSettle(ctx)
+		for i := 0; i < len(groups) && err == nil; i++ {
+			err = s.focus(ctx, to, groups[i].Members...)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -43,6 +42,7 @@ func (q *queries) settlement(p *params) query {
 		for i := range flows {
 			r.add(&flows[i])
 		}
+		r.addPositions(flows, groups)
 		return api.Settlement{Period: period, Currency: s.health.Currency, Parties: r.list(), AsOf: s.asOf}, explainCounting(err)
 	}
 }
@@ -133,4 +133,47 @@ func (r *report) list() (parties []api.Party) {
 		parties = append(parties, *party)
 	}
 	return parties
+}
+
+// addPositions must follow add, which finds the issuers.
+func (r *report) addPositions(flows []database.Flow, groups []*access.Group) {
+	sides := map[database.Label][]*api.Party{}
+	sidesOf := func(label database.Label) []*api.Party {
+		if _, known := sides[label]; !known {
+			sides[label] = r.sidesOf(label, groups)
+		}
+		return sides[label]
+	}
+	for i := range flows {
+		var moved api.Total
+		flows[i].AddTo(&moved)
+		for _, party := range sidesOf(flows[i].Source) {
+			party.Position.Sub(&party.Position.Int, &moved.Amount.Int)
+		}
+		for _, party := range sidesOf(flows[i].Target) {
+			party.Position.Add(&party.Position.Int, &moved.Amount.Int)
+		}
+	}
+}
+
+// sidesOf returns the parties on whose side the accounts with a label are.
+func (r *report) sidesOf(label database.Label, groups []*access.Group) (parties []*api.Party) {
+	names := label.Names()
+	for name, party := range r.parties {
+		onSide := func(other string) bool {
+			return other == name || slices.ContainsFunc(groups, func(g *access.Group) bool {
+				return g.Name == name && hasIssuer(g, other) || g.Name == other && hasIssuer(g, name)
+			})
+		}
+		if slices.ContainsFunc(names, onSide) {
+			parties = append(parties, party)
+		}
+	}
+	return parties
+}
+
+func hasIssuer(g *access.Group, name string) bool {
+	var issuer chain.Address
+	address, found := strings.CutPrefix(name, api.IssuerPrefix)
+	return found && issuer.UnmarshalText([]byte(address)) == nil && g.Has(issuer)
 }

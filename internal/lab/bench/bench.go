@@ -67,7 +67,7 @@ type run struct {
 	// stormServed is how long the tills of the storm took.
 	stormServed *load.Percentiles
 	sealLag     *SealLag
-	sliced      *SlicedCost
+	sliced      SlicedCosts
 	loadCPU     time.Duration
 	hosts       []HostTime
 	// ethereumAccounts is how many accounts pay the transfers.
@@ -106,7 +106,7 @@ func (r *run) shape() devnet.Config {
 	s := r.Scenario
 	return devnet.Config{
 		KeyMix:     devnet.KeyMix(s.P256Percent),
-		Validators: s.Validators, Readers: s.Readers, Sliced: s.Sliced, Accounts: s.Accounts, LaterAccounts: s.LaterAccounts, Balance: chain.Amount(s.Balance),
+		Validators: s.Validators, Readers: s.Readers, Sliced: s.Sliced, Hubs: s.Hubs, HubMbit: s.HubMbit, Accounts: s.Accounts, LaterAccounts: s.LaterAccounts, Balance: chain.Amount(s.Balance),
 		EthereumAccounts: r.ethereumAccounts, Map: s.Map, Dir: r.Dir, Program: r.Program,
 		SecureReaders: r.Tills+r.TillStorm > 0, ReaderCores: r.ReaderCores, PeakRate: s.PeakRate(),
 		AnchorSync: time.Duration(s.AnchorSync), LoseUnsynced: s.LoseUnsynced, TraceWaits: true,
@@ -196,7 +196,7 @@ func (r *run) measure(ctx context.Context, history io.Writer) (_ *Report, err er
 	}
 	r.load, err = load.Prepare(ctx, load.Config{
 		KeyMix:  devnet.KeyMix(r.Scenario.P256Percent),
-		Network: r.network.Genesis.Network, Validators: Endpoints(r.network.Validators), Readers: Endpoints(r.network.Readers), Sliced: slicedEndpoints(r.network.Sliced),
+		Network: r.network.Genesis.Network, Validators: Endpoints(r.network.Validators), Readers: Endpoints(r.network.Readers), Sliced: SlicedEndpoints(r.network.Sliced),
 		LaterAccounts: r.Scenario.LaterAccounts, Map: r.Scenario.Map, FarDialer: r.network.ClientDialer, Tills: r.Tills, PublicReaders: r.shape().SecureReaders,
 		Schedule: r.schedule, Balance: chain.Amount(r.Scenario.Balance), Clients: r.Clients, GoClientPercent: r.GoClientPercent, TapPercent: r.TapPercent, JSONSends: r.JSONSends, SampleWaits: true, History: history, Progress: r.Progress,
 	})
@@ -275,7 +275,7 @@ func (r *run) offer(ctx context.Context) (usage map[string]devnet.Usage, err err
 			r.hosts = []HostTime{*host}
 		}
 	})
-	active.Go(func() { r.sliced = r.meterSliced(ctx) })
+	active.Go(func() { r.sliced = MeterSliced(ctx, r.network, r.start, r.schedule.Duration) })
 	active.Go(func() { r.loadCPU = meterSelf(ctx, r.start, r.schedule.Duration) })
 	active.Go(func() { r.sealLag = timeSeals(ctx, r.network.Readers, r.start, r.schedule.Duration) })
 	r.load.Offer(ctx)

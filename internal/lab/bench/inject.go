@@ -94,7 +94,7 @@ func (r *run) aim(ctx context.Context, in *injection, at time.Time, followers ma
 			// The time for listening ahead was spent waiting for other faults to end.
 			at = time.Now().Add(devnet.CueLead)
 		}
-		if header, err = r.network.AwaitCue(ctx, at, in.AfterPartial); err != nil {
+		if header, err = r.network.AwaitCue(ctx, at, in.AfterPartial, r.canRevoke(&in.Fault, followers)); err != nil {
 			return err
 		}
 		in.cue = new(header.Position())
@@ -108,6 +108,17 @@ func (r *run) aim(ctx context.Context, in *injection, at time.Time, followers ma
 		return errors.New("its targets are already dead")
 	}
 	return nil
+}
+
+// canRevoke tells which proposers a fault may strike, in a scenario that expects a revocation. Validators
+// that an earlier fault has struck lead blocks again before any read node has returned to them, and so show nothing to a shop.
+func (r *run) canRevoke(f *scenario.Fault, followers map[*devnet.Node][]*devnet.Node) func(*chain.Header) bool {
+	if want := r.Scenario.Expect.Revoked; want == nil || !*want || !f.Followers || !f.Target.Moving() {
+		return nil
+	}
+	return func(header *chain.Header) bool {
+		return slices.ContainsFunc(r.targets(f, header), func(node *devnet.Node) bool { return len(followers[node]) > 0 })
+	}
 }
 
 // awaitRecovery notes when the last of the fault's nodes is current again, and votes.

@@ -20,9 +20,9 @@ type Report struct {
 	Violations int `json:"violations"`
 	load.Summary
 	// CPU is the mean for one node, and Memory the largest.
-	CPU    ByRole      `json:"cpu_us_per_payment"`
-	Memory ByRole      `json:"peak_rss_mib"`
-	Sliced *SlicedCost `json:"sliced_node,omitempty"`
+	CPU    ByRole `json:"cpu_us_per_payment"`
+	Memory ByRole `json:"peak_rss_mib"`
+	SlicedCosts
 	// LoadCPU is what the load itself took between its start and its end. A run on separate hosts has none.
 	LoadCPU float64 `json:"load_cpu_us_per_payment,omitzero"`
 	// Waits is set if any sampled purchase reached its shop.
@@ -106,7 +106,7 @@ func (r *run) report(results *load.Results, usage map[string]devnet.Usage) *Repo
 			report.Unmet = append(report.Unmet, fmt.Sprintf("after the %s, %s should be ready within %s, and was after: %s", f.Do, f.Target, f.RecoversWithin, f.Recovery))
 		}
 	}
-	if report.Sliced = r.sliced; r.uncaughtLie() {
+	if report.SlicedCosts = r.sliced; r.uncaughtLie() {
 		report.Unmet = append(report.Unmet, "a sliced node did not catch the parent that omitted its receipts")
 	}
 	if want := r.Scenario.Expect.Revoked; want != nil && *want != (report.Revoked > 0) {
@@ -162,9 +162,7 @@ func (r *Report) String() string {
 	}
 	fmt.Fprintf(&text, "a validator: %.1f µs of CPU a payment, at most %.0f MiB\n", r.CPU.Validator, r.Memory.Validator)
 	fmt.Fprintf(&text, "a read node: %.1f µs of CPU a payment, at most %.0f MiB\n", r.CPU.Reader, r.Memory.Reader)
-	if r.Sliced != nil {
-		fmt.Fprintln(&text, r.Sliced)
-	}
+	r.describeSliced(&text)
 	if r.LoadCPU > 0 {
 		fmt.Fprintf(&text, "the load: %.1f µs of CPU a payment, without what it signed before the start\n", r.LoadCPU)
 	}

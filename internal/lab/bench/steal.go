@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"kestrel/internal/lab/load"
 	"kestrel/internal/wait"
 )
 
@@ -19,6 +20,11 @@ type HostTime struct {
 	// Stolen is what the hypervisor gave to other tenants while this host had work. Busy is what the host used.
 	Stolen float64 `json:"stolen_percent"`
 	Busy   float64 `json:"busy_percent"`
+	// Kernel is the part of Busy in system calls and interrupts, which is mostly sending and receiving. Disk is idle time while something waited for a disk.
+	Kernel float64 `json:"kernel_percent"`
+	Disk   float64 `json:"disk_percent"`
+	// Provisional is the wait for 'paid' of the purchases that this host made, in a run on separate hosts. A shop on a slow host sees them late.
+	Provisional *load.Percentiles `json:"provisional_ms,omitempty"`
 }
 
 // MeterHost measures this host during a span of time. It returns nil where the system does not say, which is everywhere but on Linux.
@@ -33,7 +39,7 @@ func MeterHost(ctx context.Context, name string, start time.Time, duration time.
 
 // hostTimeBetween takes two readings of the first line of /proc/stat.
 func hostTimeBetween(name, before, after string) *HostTime {
-	const idle, waitingForDisk, stolen, columns = 3, 4, 7, 8 // The later columns are counted in the first two as well.
+	const system, idle, waitingForDisk, hardware, software, stolen, columns = 2, 3, 4, 5, 6, 7, 8 // The later columns are counted in the first two as well.
 	first, last := strings.Fields(before), strings.Fields(after)
 	if min(len(first), len(last)) < columns {
 		return nil
@@ -50,15 +56,22 @@ func hostTimeBetween(name, before, after string) *HostTime {
 		return nil
 	}
 	percent := func(part float64) float64 { return math.Round(1000*part/all) / 10 }
-	return &HostTime{Host: name, Stolen: percent(ticks[stolen]), Busy: percent(all - ticks[idle] - ticks[waitingForDisk] - ticks[stolen])}
+	return &HostTime{
+		Host: name, Stolen: percent(ticks[stolen]), Busy: percent(all - ticks[idle] - ticks[waitingForDisk] - ticks[stolen]),
+		Kernel: percent(ticks[system] + ticks[hardware] + ticks[software]), Disk: percent(ticks[waitingForDisk]),
+	}
 }
 
 // hostTable lists the hosts, those that lost most first.
 func hostTable(hosts []HostTime) string {
 	var text strings.Builder
-	fmt.Fprintf(&text, "%8s%8s  %s\n", "stolen", "busy", "host")
+	fmt.Fprintf(&text, "%8s%8s%8s%8s  %s\n", "stolen", "busy", "kernel", "disk", "host")
 	for _, h := range slices.SortedStableFunc(slices.Values(hosts), func(a, b HostTime) int { return cmp.Compare(b.Stolen, a.Stolen) }) {
-		fmt.Fprintf(&text, "%7.1f%%%7.1f%%  %s\n", h.Stolen, h.Busy, h.Host)
+		fmt.Fprintf(&text, "%7.1f%%%7.1f%%%7.1f%%%7.1f%%  %s", h.Stolen, h.Busy, h.Kernel, h.Disk, h.Host)
+		if h.Provisional != nil {
+			fmt.Fprintf(&text, ", whose p99 of 'paid' is %s", h.Provisional.P99)
+		}
+		text.WriteByte('\n')
 	}
 	return text.String()
 }

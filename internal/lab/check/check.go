@@ -107,6 +107,7 @@ type checker struct {
 	governances []pastGovernance
 	shares      map[shareKey]map[uint32]int
 	parties     map[uint64][]uint64 // by seq: an account in the upper half, and the index of its payment
+	certified   map[chain.Hash]bool // by the digest of a certificate's bytes
 	verdicts    verdicts
 	unkept      map[chain.ID]bool
 	early       []early
@@ -127,6 +128,7 @@ func newChecker(limits Limits) *checker {
 		balances:   newPastBalances(),
 		workers:    newWorkers(),
 		finalChain: newFinalChain(),
+		certified:  map[chain.Hash]bool{},
 		parties:    map[uint64][]uint64{},
 		shares:     map[shareKey]map[uint32]int{},
 		verdicts:   verdicts{noes: map[chain.ID][]no{}},

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kestrel/api"
+	"kestrel/chain"
 	"kestrel/internal/lab/history"
 )
 
@@ -161,5 +162,35 @@ func TestAStalledChainExcusesNoDropWhileLinksAreWeak(t *testing.T) {
 				t.Errorf("%s, and a drop at partial block %d: got %v", do, seq, c.violations())
 			}
 		}
+	}
+}
+
+func TestAKeyMayBeUnknownOnlyUntilItsBlockHasClosed(t *testing.T) {
+	const granted = 33
+	settled := func(r *run) *chain.ID { return &r.send(granted, ordinary).ID }
+	for name, c := range map[string]struct {
+		grant      func(*run) *chain.ID
+		denial     chain.Denial
+		sinceClose time.Duration
+		right      bool
+	}{
+		"just before":         {settled, chain.KeyUnknown, -time.Millisecond, true},
+		"just after":          {settled, chain.KeyUnknown, time.Millisecond, false},
+		"another denial":      {settled, chain.OverBudget, -time.Millisecond, false},
+		"a grant that failed": {func(r *run) *chain.ID { return new(r.pay(granted, 0, 7).ID) }, chain.KeyUnknown, time.Second, true},
+		"a first key":         {func(*run) *chain.ID { return nil }, chain.KeyUnknown, -time.Millisecond, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r, closing := newRun().play(), uint64(granted)
+			for !r.wholes[closing].Closes {
+				closing++
+			}
+			send := r.refuse(closing, api.Deny(c.denial))
+			send.Grant, send.Asked = c.grant(r), r.wholes[closing].Due().Add(c.sinceClose)
+			if report := r.check(t, Limits{Strict: true}); c.right != (len(report.Violations) == 0) {
+				t.Errorf("want it right: %t, got %v", c.right, report)
+			}
+		})
 	}
 }

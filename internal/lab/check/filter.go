@@ -1,11 +1,13 @@
 package check
 
 import (
+	"fmt"
+	"slices"
+
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/lab/history"
 	"kestrel/internal/lab/reference"
-	"slices"
 )
 
 // A filter chooses a subscription's receipts.
@@ -13,13 +15,15 @@ type filter struct {
 	all      bool
 	accounts map[account]bool
 	share    *api.Share
+	// spread are in no share.
+	spread []chain.Address
 }
 
 func (c *checker) newFilter(p *api.SubscribeParams) filter {
 	if p.NoReceipts {
 		return filter{}
 	}
-	f := filter{all: p.Accounts == nil && p.Share == nil, accounts: map[account]bool{}, share: p.Share}
+	f := filter{all: p.Accounts == nil && p.Share == nil, accounts: map[account]bool{}, share: p.Share, spread: p.Spread}
 	for _, address := range p.Accounts {
 		if f.accounts[c.model.number(address)] = true; address == (chain.Address{}) {
 			f.accounts[reference.Outside] = true
@@ -30,16 +34,25 @@ func (c *checker) newFilter(p *api.SubscribeParams) filter {
 
 func (c *checker) keeps(f *filter, p *payment) bool {
 	for _, leg := range c.legsOf(p) {
-		if f.all || f.accounts[leg.From] || f.accounts[leg.To] || f.share != nil && api.ShareOf(c.model.address(leg.To), f.share.Of) == f.share.Index {
+		if f.all || f.accounts[leg.From] || f.accounts[leg.To] || f.share != nil && f.shareOf(c.model.address(leg.To)) == f.share.Index {
 			return true
 		}
 	}
 	return false
 }
 
+// shareOf returns a payee's share, or an index that no share has.
+func (f *filter) shareOf(payee chain.Address) uint32 {
+	if slices.Contains(f.spread, payee) {
+		return f.share.Of
+	}
+	return api.ShareOf(payee, f.share.Of)
+}
+
 type shareKey struct {
-	seq uint64
-	of  uint32
+	seq    uint64
+	of     uint32
+	spread string
 }
 
 // countKept returns how many of a partial block's payments pass the filter.
@@ -56,13 +69,13 @@ func (c *checker) countKept(f *filter, seq uint64) (count int) {
 		}
 		return count
 	}
-	key := shareKey{seq, f.share.Of}
+	key := shareKey{seq, f.share.Of, fmt.Sprint(f.spread)}
 	if c.shares[key] == nil {
 		counts := map[uint32]int{}
 		for _, p := range c.paymentsIn(seq) {
 			counted := make([]uint32, 0, 4)
 			for _, leg := range c.legsOf(p) {
-				if share := api.ShareOf(c.model.address(leg.To), key.of); !slices.Contains(counted, share) {
+				if share := f.shareOf(c.model.address(leg.To)); !slices.Contains(counted, share) {
 					counts[share], counted = counts[share]+1, append(counted, share)
 				}
 			}
@@ -85,6 +98,7 @@ func (c *checker) countFor(accounts map[account]bool, seq uint64) int {
 			}
 		}
 		slices.Sort(parties)
+		parties = slices.Clone(slices.Compact(parties)) // Ten minutes of them are gigabytes.
 		c.parties[seq] = parties
 	}
 	var kept []uint32

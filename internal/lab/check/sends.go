@@ -123,6 +123,7 @@ func (h *host) refusal(s *history.Send, e *api.Error) {
 	switch {
 	case s.Invalid:
 	case e.Code == api.CodeNonceTooLow && h.settlement(s.ID) != nil:
+	case e.Code.Denial() == chain.KeyUnknown && h.precedesGrant(s):
 	case busy && !h.limits.Strict:
 		h.figures.Excused++
 	case e.Code == api.CodeOverloaded && h.onlyOutages(s.Answered):
@@ -137,6 +138,19 @@ func (h *host) refusal(s *history.Send, e *api.Error) {
 	default:
 		h.upset(harmTo(s, harmRefusal, s.Answered), HonestRefusals, "a valid payment was turned away, without a fault", evidence, s.Node, s.ID, e)
 	}
+}
+
+// precedesGrant reports whether a send was made before the block that added its key had closed, if any did.
+func (h *host) precedesGrant(s *history.Send) bool {
+	if s.Grant == nil {
+		return false
+	}
+	grant := h.settlement(*s.Grant)
+	if grant == nil || grant.Outcome != chain.Paid {
+		return true
+	}
+	closing := &h.partials[h.closingSeq(h.headerOf(grant).Block)].header
+	return s.Asked.Before(closing.Due().Add(-h.ownClock.chainAhead))
 }
 
 // checkOrigins finds the chain's payments that no send accounts for.

@@ -2,6 +2,7 @@ package check
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"fmt"
 	"slices"
 	"time"
@@ -146,10 +147,19 @@ func (h *host) checkSigned(s *stream, e *history.Event) {
 		}
 	}
 	if c := e.Certificate; c != nil {
-		if c.Seq < e.Position.Seq || c.Seq <= h.tip().Seq && h.partials[c.Seq].header.Hash != c.Hash || h.network.VerifyCertificate(c) != nil {
+		if c.Seq < e.Position.Seq || c.Seq <= h.tip().Seq && h.partials[c.Seq].header.Hash != c.Hash || !h.hasGoodVotes(c) {
 			h.violate(Durable, "a certificate is false", "%v, partial block %d", s, e.Position.Seq)
 		}
 	}
+}
+
+// hasGoodVotes reports whether a certificate's votes are good. Every witness is sent the same ones, so each is verified once.
+func (c *checker) hasGoodVotes(certificate *chain.Certificate) bool {
+	key := sha256.Sum256(certificate.Append(nil))
+	if !c.certified[key] {
+		c.certified[key] = c.network.VerifyCertificate(certificate) == nil
+	}
+	return c.certified[key]
 }
 
 // confirm checks a position that the event raises to a level. It returns where in shown it is, or -1.

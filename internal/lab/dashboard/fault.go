@@ -93,7 +93,7 @@ func (f *faults) aim(ctx context.Context, request faultRequest, part int) ([]*de
 	asking, cancel := context.WithTimeout(ctx, statusPatience)
 	followers := f.network.Followers(asking)
 	cancel()
-	cue, err := f.network.AwaitCue(ctx, time.Now().Add(devnet.CueLead), part)
+	cue, err := f.network.AwaitCue(ctx, time.Now().Add(devnet.CueLead), part, nil)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -25,18 +25,20 @@ type cue struct {
 	notBefore time.Time
 	part      uint8      // or any that leaves the block open
 	slot      chain.Slot // or any
-	strike    chan *chain.Header
+	// suits, if set, lets other headers pass.
+	suits  func(*chain.Header) bool
+	strike chan *chain.Header
 
 	mu     sync.Mutex
 	newest chain.Header
 }
 
 // AwaitCue returns the first header at or after a time that is the given part of its block, as soon
-// as it is shown. Part 0 stands for any that leaves its block open.
-func (n *Network) AwaitCue(ctx context.Context, notBefore time.Time, part int) (*chain.Header, error) {
+// as it is shown. Part 0 stands for any that leaves its block open. It lets all pass that do not suit, unless that is nil.
+func (n *Network) AwaitCue(ctx context.Context, notBefore time.Time, part int, suits func(*chain.Header) bool) (*chain.Header, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	c := &cue{notBefore: notBefore, part: uint8(part), strike: make(chan *chain.Header, 1)}
+	c := &cue{notBefore: notBefore, part: uint8(part), suits: suits, strike: make(chan *chain.Header, 1)}
 	c.listenAt(ctx, n.Validators)
 	select {
 	case header := <-c.strike:
@@ -93,7 +95,8 @@ func (c *cue) hear(event api.Event, chainAhead time.Duration) {
 	}
 	c.newest = *header
 	live := !event.Stale && header.Slot+1 >= chain.SlotAt(now.Add(chainAhead)) && !now.Before(c.notBefore)
-	if live && (c.slot == 0 || header.Slot == c.slot) && (header.Part == c.part || c.part == 0 && !header.Closes) {
+	suits := c.suits == nil || c.suits(header)
+	if live && suits && (c.slot == 0 || header.Slot == c.slot) && (header.Part == c.part || c.part == 0 && !header.Closes) {
 		select {
 		case c.strike <- header:
 		default:

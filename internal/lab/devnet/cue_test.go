@@ -15,7 +15,7 @@ func TestACueComesWhenChainTimeIsBehindTheWallClock(t *testing.T) {
 	cluster.Ahead = -3 * time.Hour
 	cluster.Run()
 	network := &Network{Validators: []*Node{{URL: cluster.Nodes[0].URL}}}
-	header, err := network.AwaitCue(t.Context(), time.Now(), 0)
+	header, err := network.AwaitCue(t.Context(), time.Now(), 0, nil)
 	if err != nil || header.Slot > chain.SlotAt(time.Now().Add(-time.Hour)) {
 		t.Fatalf("got %+v and %v", header, err)
 	}

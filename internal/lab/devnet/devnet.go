@@ -37,7 +37,10 @@ type Config struct {
 	Validators int
 	Readers    int
 	// Sliced is how many sliced nodes follow the read nodes.
-	Sliced   int
+	Sliced int
+	// Hubs and HubMbit are as in a scenario.
+	Hubs     int
+	HubMbit  float64
 	Accounts int
 	// LaterAccounts are funded too, but not in the genesis: see Past. Their keys follow those of Accounts.
 	LaterAccounts int
@@ -81,8 +84,10 @@ func (c *Config) Check() error {
 		return fmt.Errorf("a network has 1 to %d validators, not %d", chain.MaxValidators, c.Validators)
 	case c.Readers < 0:
 		return fmt.Errorf("a network cannot have %d read nodes", c.Readers)
-	case c.Sliced < 0 || c.Sliced > c.Accounts || c.Sliced > 0 && (c.Readers == 0 || c.SecureReaders || c.Share != nil):
-		return fmt.Errorf("%d sliced nodes need as many accounts to keep their homes, and an open read node on this machine", c.Sliced)
+	case c.Sliced < 0 || c.Sliced > c.Accounts || c.Sliced > 0 && (c.Readers == 0 || c.SecureReaders):
+		return fmt.Errorf("%d sliced nodes need as many accounts to keep their homes, and an open read node", c.Sliced)
+	case c.Hubs < 0 || c.Hubs > c.Sliced || !(c.HubMbit >= 0):
+		return fmt.Errorf("%d sliced nodes cannot have %d hubs behind %v Mbit/s", c.Sliced, c.Hubs, c.HubMbit)
 	case c.Accounts < 2:
 		return fmt.Errorf("a network needs at least 2 accounts, not %d", c.Accounts)
 	case c.KeyMix < 0 || c.KeyMix > 100:
@@ -100,9 +105,9 @@ type Network struct {
 	Genesis    *genesis.Genesis
 	Validators []*Node
 	Readers    []*Node
-	// SlicedHosts are the processes that run the Sliced nodes. They are not among the Nodes.
-	Sliced      []SlicedNode
-	SlicedHosts []*Node
+	// SlicedHosts and HubHosts are this host's processes that run the Sliced nodes and the Hubs. They are not among the Nodes.
+	Sliced, Hubs          []SlicedNode
+	SlicedHosts, HubHosts []*Node
 	// Index is set by StartIndex. It is a process like the nodes, but has no role and no faults.
 	Index *Node
 	// Past is set if the network began with later accounts.
@@ -135,7 +140,7 @@ func Start(ctx context.Context, config Config) (*Network, error) {
 		return nil, err
 	}
 	n := &Network{config: config, folder: folder, ports: ports.From(config.FirstPort)}
-	n.exits = make(chan *Exit, config.Validators+config.Readers+config.Sliced+1)
+	n.exits = make(chan *Exit, config.Validators+config.Readers+config.Sliced+config.Hubs+1)
 	n.running, n.halt = context.WithCancel(context.WithoutCancel(ctx))
 	n.stop = sync.OnceValue(n.shutDown)
 	if err := n.start(ctx); err != nil {
@@ -222,7 +227,7 @@ func (n *Network) Halt() {
 		n.Index.retire(!n.folder.temporary)
 	}
 	var all sync.WaitGroup
-	for _, node := range slices.Concat(n.Nodes(), n.SlicedHosts) {
+	for _, node := range slices.Concat(n.Nodes(), n.SlicedHosts, n.HubHosts) {
 		// Disks that are about to be removed are not worth a clean shutdown.
 		all.Go(func() { node.retire(!n.folder.temporary) })
 	}
@@ -268,7 +273,7 @@ func (n *Network) layOut() error {
 	for _, node := range n.Readers {
 		node.arguments = append(node.arguments, "--advertise", node.URL, "--seeds", commas(URLs(n.seeds(node))))
 	}
-	return n.layOutSliced()
+	return n.layOutSliced(addresses.Sliced)
 }
 
 func (n *Network) newNode(role api.Role, index int, address string) *Node {

@@ -51,7 +51,7 @@ const EnvironmentFile = "env.sh"
 func (n *Network) WriteEnvironment() error {
 	variables := [][2]string{{"KESTREL_NODE", n.shopURLs()}, {"KESTREL_CHAIN_ID", n.Genesis.Network.ID.String()}}
 	if len(n.Sliced) > 0 {
-		variables = append(variables, [2]string{"KESTREL_SLICED_NODE", n.Sliced[0].URL()}, [2]string{"KESTREL_SLICED_HOME", n.Sliced[0].Keeper.String()})
+		variables = append(variables, [2]string{"KESTREL_SLICED_NODE", n.Sliced[0].URL()}, [2]string{"KESTREL_SLICED_HOME", n.Sliced[0].Keepers[0].String()})
 	}
 	if n.Index != nil {
 		variables = append(variables, [2]string{"KESTREL_INDEX", n.Index.URL}, [2]string{"KESTREL_INDEX_TOKEN_FILE", n.IndexTokenFile()})

@@ -55,8 +55,8 @@ func environment(role api.Role, config Config) []string {
 		// With one thread, a read node's goroutines hand work to each other without waking anything.
 		share = max(cores/(readers+1), 1)
 	}
-	if config.Share != nil && validators+readers == 1 {
-		share = cores // It has the host to itself.
+	if config.Share != nil && (validators == 0 || validators+readers == 1) {
+		share = max(cores/max(validators+readers, 1), 1) // The host is its own, or that of read nodes alone.
 	}
 	return append(os.Environ(), fmt.Sprintf("GOMAXPROCS=%d", min(share, cores)))
 }

@@ -26,9 +26,11 @@ func (s *Share) count() (validators, readers int) {
 	for _, name := range s.Here {
 		if strings.HasPrefix(name, "v") {
 			validators++
+		} else if strings.HasPrefix(name, "r") {
+			readers++
 		}
 	}
-	return validators, len(s.Here) - validators
+	return validators, readers
 }
 
 // Addresses are where a network's nodes are reached, each as HOST:PORT.
@@ -37,6 +39,17 @@ type Addresses struct {
 	Public []string `json:"public"`
 	// Peers has the validators' ports for each other.
 	Peers []string `json:"peers"`
+	// Sliced has the sliced nodes' APIs, and then the hubs'.
+	Sliced []string `json:"sliced,omitempty"`
+}
+
+// Ports returns how many the network needs.
+func (c *Config) Ports() int { return 2*c.Validators + c.Readers + c.Sliced + c.Hubs }
+
+// Assign divides so many addresses, in the order of the fields.
+func (c *Config) Assign(all []string) Addresses {
+	public := c.Validators + c.Readers
+	return Addresses{Public: all[:public], Peers: all[public : public+c.Validators], Sliced: all[public+c.Validators:]}
 }
 
 // Here returns the nodes that this host runs.
@@ -73,12 +86,11 @@ func (n *Network) addresses() (Addresses, error) {
 	if share := n.config.Share; share != nil {
 		return share.Addresses, nil
 	}
-	public := n.config.Validators + n.config.Readers
-	all, err := n.ports.Addresses(public + n.config.Validators)
+	all, err := n.ports.Addresses(n.config.Ports())
 	if err != nil {
 		return Addresses{}, err
 	}
-	return Addresses{Public: all[:public], Peers: all[public:]}, nil
+	return n.config.Assign(all), nil
 }
 
 // listenOn returns where a node listens so as to be reached at an address. That need not be one of its host's own, as behind NAT.

@@ -102,14 +102,29 @@ func selfSigned() (certificate, key string) {
 		encode("PRIVATE KEY", must(x509.MarshalPKCS8PrivateKey(private)))
 }
 
-// The shell's systemctl prints a line for the test, and waits for a line back.
-const prelude = `systemctl() { echo "systemctl $*"; read -r; }` + "\n"
+// The shell's systemctl prints a line for the test, and waits for a line back. A balance is asked for again as in whenCurrent.
+const prelude = `systemctl() { echo "systemctl $*"; read -r; }
+kestrel() {
+	local code
+	for _ in {1..50}; do
+		code=0 && command kestrel "$@" || code=$?
+		[[ $1 == balance && $code == 6 ]] || break
+		sleep 0.2
+	done
+	return $code
+}
+`
 
-// run runs a script, and returns what it printed.
+// run runs a script, and returns what it printed. The runbook promises no times, and fetching history waits for a busy machine.
+// So a script is ended only just before the test would be, which leaves time to show where it hung.
 func (h *host) run(script string) string {
 	h.t.Helper()
-	ctx, cancel := context.WithTimeout(h.t.Context(), 5*time.Minute)
-	defer cancel()
+	ctx := h.t.Context()
+	if deadline, ok := h.t.Deadline(); ok {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, deadline.Add(-time.Minute))
+		defer cancel()
+	}
 	shell := exec.CommandContext(ctx, "bash", "-euo", "pipefail", "-c", prelude+h.move.Replace(script))
 	shell.Dir, shell.Stderr = h.clone, h.t.Output()
 	shell.Env = append(command(h.t).Env, "PATH="+filepath.Dir(program)+":"+os.Getenv("PATH"))

@@ -2,28 +2,47 @@ package endtoend
 
 import (
 	"bytes"
+	"compress/gzip"
 	"encoding/json"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/lab/bench"
 	"kestrel/internal/lab/history"
+	"kestrel/internal/lab/ports"
 )
+
+// claimRange returns the first of enough ports in a row for any of these runs. A plan's own claims end with its process, before its nodes start.
+func claimRange(t *testing.T) string {
+	const count = 64
+	for {
+		claims := ports.From(0)
+		addresses := must(claims.Addresses(count))
+		if first := netip.MustParseAddrPort(addresses[0]).Port(); netip.MustParseAddrPort(addresses[count-1]).Port() == first+count-1 {
+			t.Cleanup(claims.Release)
+			return strconv.Itoa(int(first))
+		}
+		claims.Release()
+	}
+}
 
 // onHosts runs scripts/hosts with every host on this machine, and returns its folder and all that it printed.
 func onHosts(t *testing.T, program, list, scenario string, flags ...string) (folder, output string, err error) {
 	dir := t.TempDir()
 	folder = filepath.Join(dir, "run")
 	script := exec.CommandContext(t.Context(), "../../../scripts/hosts", append([]string{
-		folder, "--hosts", write(t, dir, "list", list), "--scenario", write(t, dir, "scenario.json", scenario), "--port", "0", "--seed", "1", "--patience", "5s",
+		folder, "--hosts", write(t, dir, "list", list), "--scenario", write(t, dir, "scenario.json", scenario), "--port", claimRange(t), "--seed", "1", "--patience", "5s",
 	}, flags...)...)
 	script.Env = append(command(t).Env, "KESTREL="+program, "WORK="+dir, "LEAD=5")
 	printed, err := script.CombinedOutput()
@@ -44,9 +63,10 @@ func TestSeparateHostsAgreeOnTheirFaultsAndMakeOneCheckedReport(t *testing.T) {
 	}
 	text, _ := os.ReadFile(filepath.Join(folder, "report.json"))
 	r := soundReport(t, string(text))
-	if r.Offered != 700 || len(r.Faults) != 2 || len(lastLine[struct{ Events []any }](t, string(text)).Events) != 4 {
+	if r.Offered != 700 || len(r.Faults) != 2 {
 		t.Fatalf("got %s", text)
 	}
+	checkEvents(t, string(text), faultEdges(t, folder, len(r.Faults)), 7*time.Second)
 	kill := r.Faults[0]
 	if len(kill.Nodes) != 1 || kill.Cue.Part != 3 || kill.Recovery == nil {
 		t.Errorf("the kill: %+v", kill)
@@ -69,11 +89,67 @@ func TestSeparateHostsAgreeOnTheirFaultsAndMakeOneCheckedReport(t *testing.T) {
 	if hosts := lastLine[struct{ Hosts []any }](t, string(text)).Hosts; runtime.GOOS == "linux" && len(hosts) != 4 {
 		t.Errorf("the stolen time is given for %v", hosts)
 	}
+	if own := strings.Count(output, "whose p99 of 'paid' is"); runtime.GOOS == "linux" && own != 2 {
+		t.Errorf("%d hosts have a wait of their own, and two had load", own)
+	}
 	if r.Waits.Traced < r.Offered/2 {
 		t.Errorf("too little was traced: %+v", r.Waits)
 	}
 	if metrics, _ := filepath.Glob(filepath.Join(folder, "host*", "metrics", "*.gz")); len(metrics) != 5 {
 		t.Errorf("there are metrics of %v", metrics)
+	}
+}
+
+// faultEdges returns when each fault truly began and ended, by the hosts' own records.
+func faultEdges(t *testing.T, folder string, count int) (edges []time.Duration) {
+	var start time.Time
+	faults := make([]bench.Applied, count)
+	for _, name := range must(filepath.Glob(filepath.Join(folder, "host*", "outcome.json.gz"))) {
+		var outcome struct {
+			Start  time.Time
+			Faults []bench.Applied
+		}
+		succeed(t, json.NewDecoder(must(gzip.NewReader(bytes.NewReader(must(os.ReadFile(name)))))).Decode(&outcome))
+		start = outcome.Start
+		for i, share := range outcome.Faults {
+			faults[i].Merge(share)
+		}
+	}
+	for _, f := range faults {
+		if !f.From.After(start) || !f.Until.After(f.From) {
+			t.Fatalf("a fault was not both applied and undone: %+v", f)
+		}
+		edges = append(edges, f.From.Sub(start), f.Until.Sub(start))
+	}
+	return edges
+}
+
+// checkEvents requires a report's events to be the edges during the load, except those that come less than a second after an event.
+func checkEvents(t *testing.T, report string, edges []time.Duration, load time.Duration) {
+	var events []time.Duration
+	for _, event := range lastLine[struct {
+		Events []struct {
+			At time.Duration `json:"at_ms"`
+		}
+	}](t, report).Events {
+		events = append(events, event.At*time.Millisecond)
+	}
+	if len(events) == 0 {
+		t.Errorf("there is no event for the edges %v", edges)
+	}
+	for i, event := range events {
+		isEdge := slices.ContainsFunc(edges, func(edge time.Duration) bool { return edge < load && edge.Round(time.Millisecond) == event })
+		if !isEdge || i > 0 && event-events[i-1] < time.Second {
+			t.Errorf("of the events %v, %v is too many for the edges %v", events, event, edges)
+		}
+	}
+	for _, edge := range edges {
+		covers := func(event time.Duration) bool {
+			return event <= edge.Round(time.Millisecond) && edge-event < time.Second
+		}
+		if edge < load && !slices.ContainsFunc(events, covers) {
+			t.Errorf("the events %v leave out the edge at %v", events, edge)
+		}
 	}
 }
 

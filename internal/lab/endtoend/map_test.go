@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -18,19 +19,20 @@ const apartMap = `{"sites": ["a", "b", "c", "d"], "jitter_ms": 2, "validators": 
 // A slow machine only lengthens an exchange, so none may be quicker than its distance.
 func TestClientsPayForTheirDistanceAlsoWhenTheyMove(t *testing.T) {
 	const ms = time.Millisecond
+	toValidators := [][]time.Duration{2: {40 * ms, 40 * ms, 90 * ms, 90 * ms, 90 * ms}, 3: {90 * ms, 90 * ms, 40 * ms, 40 * ms, 40 * ms}}
 	for _, clients := range []string{"--json-sends", "--clients shipped --go-client-percent 50"} {
 		t.Run(clients, func(t *testing.T) {
 			takeTurn(t)
 			dir := t.TempDir()
 			path := filepath.Join(dir, "history")
-			// Every wallet is at site 2, and must turn to site 1 for the last second. Its shop must turn to site 3.
+			// Every wallet is at site 2, and must turn to site 1 for the last two seconds. Its shop must turn to site 3.
 			trace := "at_us,payer,payee,amount,validator,purchase\n"
-			for i := range 60 {
+			for i := range 100 {
 				trace += fmt.Sprintf("%d,%d,%d,1,%d,%d\n", i*50_000, i, 100+i, i%2, i)
 			}
 			write(t, dir, "trace.csv", trace)
 			scenario := write(t, dir, "scenario.json", `{"readers": 2, "accounts": 200, "trace": "trace.csv",
-				"faults": [{"at": "1s", "do": "kill", "target": "region:0"}, {"at": "1s", "do": "kill", "target": "readers:0"}]}`)
+				"faults": [{"at": "3s", "do": "kill", "target": "region:0"}, {"at": "3s", "do": "kill", "target": "readers:0"}]}`)
 			output := run(t, append(strings.Fields("bench --json "+clients), "--map", write(t, dir, "map.json", apartMap), "--scenario", scenario, "--history", path)...)
 			r := soundReport(t, output)
 			if got := fmt.Sprint(r.Faults[0].Nodes); got != "[v0 v1]" || len(r.Sites) != 1 || r.Sites[0].Site != 2 || r.Sites[0].Provisional.P50 == nil {
@@ -41,7 +43,7 @@ func TestClientsPayForTheirDistanceAlsoWhenTheyMove(t *testing.T) {
 			defer file.Close()
 			crossed := map[time.Duration]int{}
 			expect := func(e history.Exchange, distance time.Duration) {
-				if crossed[distance]++; !e.Far || e.Answered.Sub(e.Asked) < distance {
+				if !e.Far || e.Answered.Sub(e.Asked) < distance {
 					t.Errorf("%+v should have crossed a distance of %s", e, distance)
 				}
 			}
@@ -49,11 +51,17 @@ func TestClientsPayForTheirDistanceAlsoWhenTheyMove(t *testing.T) {
 				switch record := must(record, err).(type) {
 				case *history.Send:
 					if !record.Invalid && record.Reply != nil {
-						expect(record.Exchange, []time.Duration{40 * ms, 40 * ms, 90 * ms, 90 * ms, 90 * ms}[record.Lane])
+						distance := toValidators[2][record.Lane]
+						expect(record.Exchange, distance)
+						crossed[distance]++
 					}
 				case *history.Subscribed:
-					if record.Far {
+					// After a pause of the machine, a shop may try a validator too.
+					if number, ok := strings.CutPrefix(record.Node, "v"); ok {
+						expect(record.Exchange, toValidators[record.ClientSite][must(strconv.Atoi(number))])
+					} else if record.Far {
 						expect(record.Exchange, 70*ms)
+						crossed[70*ms]++
 					}
 				}
 			}

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -14,6 +15,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 )
 
 // program is the path of the kestrel that the tests built. kestreld is beside it.
@@ -84,11 +86,23 @@ func run(t *testing.T, arguments ...string) string {
 	if arguments[0] == "bench" && !slices.Contains(arguments, "--dir") { // or it would remove its history and logs
 		arguments = append(slices.Clip(arguments), "--dir", t.TempDir())
 	}
-	output, err := command(t, arguments...).Output()
+	output, err := whenCurrent(func() ([]byte, error) { return command(t, arguments...).Output() })
 	if err != nil {
 		t.Fatalf("kestrel %s: %v\n%s", strings.Join(arguments, " "), err, output)
 	}
 	return string(output)
+}
+
+// whenCurrent repeats a command that has found its nodes not current, as they are for a moment after any pause of the machine.
+func whenCurrent[T any](run func() (T, error)) (T, error) {
+	const notCurrent = 6
+	for tries := 1; ; tries++ {
+		output, err := run()
+		if exit, ok := errors.AsType[*exec.ExitError](err); !ok || exit.ExitCode() != notCurrent || tries == 50 {
+			return output, err
+		}
+		time.Sleep(200 * time.Millisecond)
+	}
 }
 
 func lastLine[T any](t *testing.T, output string) (value T) {

@@ -125,7 +125,7 @@ func (n *releasedNetwork) run(build string, arguments ...string) (string, error)
 
 func (n *releasedNetwork) mustRun(build string, arguments ...string) string {
 	n.t.Helper()
-	output, err := n.run(build, arguments...)
+	output, err := whenCurrent(func() (string, error) { return n.run(build, arguments...) })
 	if err != nil {
 		n.t.Fatalf("%s %q: %v\n%s", build, arguments, err, output)
 	}

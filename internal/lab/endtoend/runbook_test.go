@@ -39,7 +39,7 @@ func readRunbook() *runbook {
 	r := &runbook{steps: map[string]string{}, followed: map[string]bool{variables: true, switchStep: true}}
 	r.steps["Assemble the genesis"] = "BEGIN_BY=" + time.Now().AddDate(0, 0, 3).Format(time.DateOnly) + "\n"
 	heading, pages := "", ""
-	for _, page := range []string{"docs/install.md", "docs/operating.md", "docs/recovery.md", "docs/history.md", "docs/anchors.md"} {
+	for _, page := range []string{"docs/install.md", "docs/operating.md", "docs/recovery.md", "docs/history.md", "docs/anchors.md", "docs/upgrading.md"} {
 		pages += repositoryFile(page)
 	}
 	for _, match := range regexp.MustCompile("(?m)^#+ (.*)$|^```sh\n([^`]*)^```").FindAllStringSubmatch(pages, -1) {

@@ -52,6 +52,9 @@ func (c *codec) send(s *Send) {
 	c.flag(&s.Invalid)
 	optional(c, &s.Reply, c.reply)
 	optional(c, &s.Error, func(e *api.Error) { c.json(e) })
+	if s.Grant != nil || c.in != nil && c.in.More() {
+		optional(c, &s.Grant, func(id *chain.ID) { c.fixed(id[:]) })
+	}
 }
 
 func (c *codec) event(e *Event) {

@@ -27,6 +27,7 @@ func samples() []Record {
 	})
 	return []Record{
 		&Send{Exchange: exchange, ID: chain.ID{1}, Lane: 3, Nonce: 1 << 63, Reply: reply},
+		&Send{Exchange: exchange, Error: api.Deny(chain.KeyUnknown), Grant: &chain.ID{2}},
 		&Send{Exchange: exchange, Invalid: true, Error: api.Refusef(api.CodeOverloaded, "full").After(time.Second)},
 		&Answer{Exchange: exchange, LastSlot: 6, Reply: reply},
 		&Subscribed{Exchange: utc, Subscriber: 4, Params: api.SubscribeParams{Share: &api.Share{Index: 1, Of: 2}}},
@@ -98,7 +99,7 @@ func TestWritersShareAHistory(t *testing.T) {
 		}
 		group.Wait()
 	})
-	if sends, err := readAll(file, KindSend); err != nil || len(sends) != 100 {
+	if sends, err := readAll(file, KindSend); err != nil || len(sends) != 150 {
 		t.Fatalf("got %d sends and %v", len(sends), err)
 	}
 }

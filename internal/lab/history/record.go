@@ -92,6 +92,8 @@ type Send struct {
 	Invalid bool       `json:"invalid,omitzero"`
 	Reply   *Reply     `json:"reply,omitempty"`
 	Error   *api.Error `json:"error,omitempty"`
+	// Grant is the purchase that adds the key which signed, if the send was denied. Another host may have sent that one.
+	Grant *chain.ID `json:"grant,omitempty"`
 }
 
 // An Answer is one kestrel_payment.

@@ -1,6 +1,7 @@
 package hosts
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"regexp"
@@ -8,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 
+	"kestrel/internal/lab/geo"
 	"kestrel/internal/lab/scenario"
 )
 
@@ -20,24 +22,26 @@ type Host struct {
 	Address    string `json:"address"`
 	Validators []int  `json:"validators,omitempty"`
 	Readers    []int  `json:"readers,omitempty"`
-	Loads      []Load `json:"loads,omitempty"`
+	Hubs       []int  `json:"hubs,omitempty"`
+	Sliced     []Part `json:"sliced,omitempty"`
+	Loads      []Part `json:"loads,omitempty"`
 }
 
-// A Load is some of the wallets, with their shops: part Part of Parts of those at one site, or without a site of all.
-type Load struct {
+// A Part is some of the wallets with their shops, or of the sliced nodes: part Part of Parts of those at one site, or without a site of all.
+type Part struct {
 	Site  *int `json:"site,omitempty"`
 	Part  int  `json:"part"`
 	Parts int  `json:"parts"`
 }
 
 var (
-	nodesWord = regexp.MustCompile(`^([vr])(\d{1,6})(?:-(\d{1,6}))?$`)
-	loadWord  = regexp.MustCompile(`^load(?::(\d{1,6}))?$`)
+	nodesWord = regexp.MustCompile(`^([vrh])(\d{1,6})(?:-(\d{1,6}))?$`)
+	partWord  = regexp.MustCompile(`^(load|sliced)(?::(\d{1,6}))?$`)
 )
 
 // ParseList reads a list of hosts. Each line has an address and then what runs there: validators such as v3 or v0-4,
-// read nodes such as r7, and 'load:2' for the wallets and shops of site 2, or 'load' for those of all sites. Hosts that name the
-// same load divide it. If no line has more than an address, the hosts take the nodes in turn, and the last takes the load.
+// read nodes such as r7, hubs such as h0, and 'load:2' for the wallets and shops of site 2, or 'load' for those of all sites. 'sliced:2' and 'sliced' do the same
+// for sliced nodes. Hosts that name the same part divide it. If no line has more than an address, the hosts take the nodes in turn, and the last takes the load.
 func ParseList(text string, s *scenario.Scenario) (hosts []Host, err error) {
 	bare := true
 	for line := range strings.Lines(text) {
@@ -52,7 +56,7 @@ func ParseList(text string, s *scenario.Scenario) (hosts []Host, err error) {
 		}
 		for _, word := range words[1:] {
 			if bare = false; !host.add(word) {
-				return nil, fmt.Errorf("%s cannot run %q: try v3, v0-4, r7, load or load:2", host.Address, word)
+				return nil, fmt.Errorf("%s cannot run %q: try v3, v0-4, r7, h0, sliced, sliced:2, load or load:2", host.Address, word)
 			}
 		}
 		hosts = append(hosts, host)
@@ -60,17 +64,19 @@ func ParseList(text string, s *scenario.Scenario) (hosts []Host, err error) {
 	if bare && len(hosts) > 0 {
 		deal(hosts, s)
 	}
-	divideLoads(hosts)
+	divide(hosts, loadsOf)
+	divide(hosts, slicedOf)
 	return hosts, checkHosts(hosts, s)
 }
 
 func (h *Host) add(word string) bool {
-	if match := loadWord.FindStringSubmatch(word); match != nil {
-		var load Load
-		if site, err := strconv.Atoi(match[1]); err == nil {
-			load.Site = &site
+	if match := partWord.FindStringSubmatch(word); match != nil {
+		var part Part
+		if site, err := strconv.Atoi(match[2]); err == nil {
+			part.Site = &site
 		}
-		h.Loads = append(h.Loads, load)
+		parts := map[string]*[]Part{"load": &h.Loads, "sliced": &h.Sliced}[match[1]]
+		*parts = append(*parts, part)
 		return true
 	}
 	match := nodesWord.FindStringSubmatch(word)
@@ -82,10 +88,7 @@ func (h *Host) add(word string) bool {
 	if err != nil {
 		last = first
 	}
-	nodes := &h.Validators
-	if match[1] == "r" {
-		nodes = &h.Readers
-	}
+	nodes := map[string]*[]int{"v": &h.Validators, "r": &h.Readers, "h": &h.Hubs}[match[1]]
 	for i := first; i <= last; i++ {
 		*nodes = append(*nodes, i)
 	}
@@ -100,45 +103,67 @@ func deal(hosts []Host, s *scenario.Scenario) {
 			host.Readers = append(host.Readers, i-s.Validators)
 		}
 	}
-	hosts[len(hosts)-1].Loads = []Load{{}}
+	for i := range s.Hubs {
+		hosts[i%len(hosts)].Hubs = append(hosts[i%len(hosts)].Hubs, i)
+	}
+	for i := range min(s.Sliced, len(hosts)) {
+		hosts[i].Sliced = []Part{{}}
+	}
+	hosts[len(hosts)-1].Loads = []Part{{}}
 }
 
 const allSites = -1
 
-func (l Load) site() int {
+func (l Part) site() int {
 	if l.Site == nil {
 		return allSites
 	}
 	return *l.Site
 }
 
-func divideLoads(hosts []Host) {
-	bySite := map[int][]*Load{}
+func loadsOf(h Host) []Part  { return h.Loads }
+func slicedOf(h Host) []Part { return h.Sliced }
+
+func divide(hosts []Host, partsOf func(Host) []Part) {
+	bySite := map[int][]*Part{}
 	for _, host := range hosts {
-		for i, load := range host.Loads {
-			bySite[load.site()] = append(bySite[load.site()], &host.Loads[i])
+		for i, part := range partsOf(host) {
+			bySite[part.site()] = append(bySite[part.site()], &partsOf(host)[i])
 		}
 	}
-	for _, loads := range bySite {
-		for i, load := range loads {
-			load.Part, load.Parts = i, len(loads)
+	for _, parts := range bySite {
+		for i, part := range parts {
+			part.Part, part.Parts = i, len(parts)
 		}
 	}
 }
 
+// slicedNodes returns those that the host runs.
+func (h *Host) slicedNodes(s *scenario.Scenario) (nodes []int) {
+	sites := cmp.Or(s.Map, geo.OneSite())
+	for _, part := range h.Sliced {
+		var all []int
+		for i := range s.Sliced {
+			if part.Site == nil || *part.Site == sites.ReaderSite(i) {
+				all = append(all, i)
+			}
+		}
+		nodes = append(nodes, all[len(all)*part.Part/part.Parts:len(all)*(part.Part+1)/part.Parts]...)
+	}
+	return nodes
+}
+
 // checkHosts requires that every node runs exactly once, and that every purchase is sent.
 func checkHosts(hosts []Host, s *scenario.Scenario) error {
-	if s.Sliced > 0 {
-		return errors.New("sliced nodes run only on one machine, in kestrel bench")
-	}
-	var validators, readers, sites []int
+	var validators, readers, hubs, sliced, sites []int
 	for _, host := range hosts {
 		validators, readers = append(validators, host.Validators...), append(readers, host.Readers...)
+		hubs, sliced = append(hubs, host.Hubs...), append(sliced, host.slicedNodes(s)...)
 		for _, load := range host.Loads {
 			sites = append(sites, load.site())
 		}
 	}
-	if err := errors.Join(eachOnce("v", validators, s.Validators), eachOnce("r", readers, s.Readers)); err != nil {
+	if err := errors.Join(eachOnce("v", validators, s.Validators), eachOnce("r", readers, s.Readers), eachOnce("h", hubs, s.Hubs), eachOnce("s", sliced, s.Sliced)); err != nil {
 		return err
 	}
 	slices.Sort(sites)

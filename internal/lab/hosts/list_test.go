@@ -2,6 +2,7 @@ package hosts
 
 import (
 	"encoding/json"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -20,6 +21,23 @@ func TestAListSaysWhatRunsWhere(t *testing.T) {
 		hosts, err := ParseList(list, s)
 		if got, _ := json.Marshal(hosts); err != nil || string(got) != want {
 			t.Errorf("%q gives %s, %v", list, got, err)
+		}
+	}
+}
+
+func TestHostsDivideTheSlicedNodesOfASite(t *testing.T) {
+	s := &scenario.Scenario{Validators: 1, Readers: 1, Sliced: 12, Hubs: 1, Map: geo.Regions()}
+	const others = "a v0 r0 load sliced:2 sliced:3 sliced:4\nb sliced:0 h0\n"
+	hosts, err := ParseList(others+"c sliced:0 sliced:1", s)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got := fmt.Sprint(hosts[1].Hubs, hosts[1].slicedNodes(s), hosts[2].slicedNodes(s)); got != "[0] [0] [5 10 1 6 11]" {
+		t.Errorf("got %s", got)
+	}
+	for last, want := range map[string]string{"": "s1 must run on one host", "c sliced": "s0 must run on one host", "c sliced:1 h1": "no h1"} {
+		if _, err := ParseList(others+last, s); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q gives %v", last, err)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package hosts
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -88,14 +89,20 @@ func (p *Plan) addUp(outcomes []outcome) (*bench.Measured, error) {
 		if !o.Start.Equal(m.Start) || len(o.Faults) != len(m.Faults) {
 			return nil, fmt.Errorf("hosts 0 and %d took part in different runs", host)
 		}
+		var own load.Waits
 		for _, results := range o.Loads {
 			if results == nil {
 				return nil, fmt.Errorf("host %d did not send its load: %s", host, strings.Join(o.Failures, "; "))
 			}
 			m.Results.Merge(results)
+			own.Merge(&results.Between(0, results.Duration).Provisional)
 		}
 		maps.Copy(m.Usage, o.Usage)
+		m.Sliced.Sliced, m.Sliced.Hub = cmp.Or(m.Sliced.Sliced, o.Sliced.Sliced), cmp.Or(m.Sliced.Hub, o.Sliced.Hub)
 		if o.Time != nil {
+			if len(o.Loads) > 0 {
+				o.Time.Provisional = new(own.Percentiles())
+			}
 			m.Hosts = append(m.Hosts, *o.Time)
 		}
 		for i := range m.Faults {

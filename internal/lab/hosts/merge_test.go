@@ -41,6 +41,17 @@ func TestAPlanRefusesAFaultThatWouldNotBeWhatItSays(t *testing.T) {
 	}
 }
 
+func TestARealNetworkCannotMakeAParentLie(t *testing.T) {
+	s, err := scenario.Parse([]byte(`{"validators": 1, "readers": 1, "sliced": 1, "accounts": 9, "rate": 1, "duration": "9s",
+		"faults": [{"do": "omit", "target": "readers:0"}]}`), scenario.Scenario{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := (&Plan{Scenario: s, NetworkFaults: Real}).check(); err == nil || !strings.Contains(err.Error(), "needs emulated faults") {
+		t.Error(err)
+	}
+}
+
 func TestRealRebootsAreLeftToTheOperatorAndAllowNoFaultThatAHostMustRemember(t *testing.T) {
 	const reboot = `{"do": "reboot", "target": "validators:0", "for": "1s"}`
 	plan := planWith(t, Real, reboot+`, {"do": "isolate", "target": "validators:1"}`)

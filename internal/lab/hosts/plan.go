@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"net"
 	"os"
 	"path/filepath"
@@ -127,6 +128,8 @@ func (p *Plan) check() error {
 		case !p.leftToNetwork(&f) && (f.Do == scenario.Throttle || f.Do == scenario.Squeeze):
 			// Each host would fill a queue of its own, and together they would send many times what the link carries.
 			return fmt.Errorf("the fault at %s: separate hosts cannot emulate a link that they share, so a %s needs a real network's faults", f.At, f.Do)
+		case p.leftToNetwork(&f) && f.Do == scenario.Omit:
+			return fmt.Errorf("the fault at %s: no real network can make a node lie, so an omit needs emulated faults", f.At)
 		case p.leftToNetwork(&f) && f.Cued():
 			return fmt.Errorf("the fault at %s: a real network cannot wait for a partial block, so name its validators", f.At)
 		}
@@ -140,8 +143,9 @@ func (p *Plan) leftToNetwork(f *scenario.Fault) bool {
 }
 
 func (p *Plan) assignPorts(first int) (a devnet.Addresses, err error) {
-	validators, readers := p.Scenario.Validators, p.Scenario.Readers
-	all := make([]string, 2*validators+readers)
+	shape := p.shape("")
+	validators, readers := shape.Validators, shape.Readers
+	all := make([]string, shape.Ports())
 	if first == 0 {
 		if slices.ContainsFunc(p.Hosts, func(h Host) bool { return h.Address != Local }) {
 			return a, fmt.Errorf("free ports can be found only if every host is %s", Local)
@@ -149,6 +153,8 @@ func (p *Plan) assignPorts(first int) (a devnet.Addresses, err error) {
 		claims := ports.From(0)
 		defer claims.Release()
 		all, err = claims.Addresses(len(all))
+	} else if first+len(all) > math.MaxUint16 {
+		return a, fmt.Errorf("there are not %d ports from %d on", len(all), first)
 	} else {
 		for _, host := range p.Hosts {
 			assign := func(i int) { all[i] = net.JoinHostPort(host.Address, strconv.Itoa(first+i)) }
@@ -159,12 +165,18 @@ func (p *Plan) assignPorts(first int) (a devnet.Addresses, err error) {
 			for _, r := range host.Readers {
 				assign(validators + r)
 			}
+			for _, s := range host.slicedNodes(&p.Scenario) {
+				assign(2*validators + readers + s)
+			}
+			for _, h := range host.Hubs {
+				assign(2*validators + readers + shape.Sliced + h)
+			}
 		}
 	}
 	if err != nil {
 		return a, err
 	}
-	return devnet.Addresses{Public: all[:validators+readers], Peers: all[validators+readers:]}, nil
+	return shape.Assign(all), nil
 }
 
 // shape has no reserve, as in a bench run.
@@ -172,7 +184,7 @@ func (p *Plan) shape(dir string) devnet.Config {
 	s := &p.Scenario
 	return devnet.Config{
 		KeyMix: devnet.KeyMix(p.Scenario.P256Percent),
-		Name:   fmt.Sprint("hosts-", p.Seed), Validators: s.Validators, Readers: s.Readers, Accounts: s.Accounts,
+		Name:   fmt.Sprint("hosts-", p.Seed), Validators: s.Validators, Readers: s.Readers, Sliced: s.Sliced, Hubs: s.Hubs, HubMbit: s.HubMbit, Accounts: s.Accounts,
 		Balance: chain.Amount(s.Balance), Map: s.Map, Dir: dir, PeakRate: s.PeakRate(), AnchorSync: time.Duration(s.AnchorSync), LoseUnsynced: s.LoseUnsynced,
 		TraceWaits: true,
 	}
@@ -198,6 +210,12 @@ func (p *Plan) share(host Host) *devnet.Share {
 	}
 	for _, r := range host.Readers {
 		share.Here = append(share.Here, netem.Reader(r))
+	}
+	for _, s := range host.slicedNodes(&p.Scenario) {
+		share.Here = append(share.Here, devnet.SlicedName(s))
+	}
+	for _, h := range host.Hubs {
+		share.Here = append(share.Here, devnet.HubName(h))
 	}
 	return share
 }

@@ -41,6 +41,7 @@ type outcome struct {
 	Loads   []*load.Results         `json:"loads"`
 	Usage   map[string]devnet.Usage `json:"usage"`
 	Time    *bench.HostTime         `json:"time,omitempty"`
+	Sliced  bench.SlicedCosts       `json:"sliced"`
 	// Faults has an entry for each of the scenario's.
 	Faults []bench.Applied `json:"faults"`
 	// Final is the last final block of the host's validators once the loads were quiet.
@@ -130,14 +131,16 @@ func (s *Step) play(ctx context.Context) error {
 	running, stop := context.WithDeadline(ctx, quiet)
 	defer stop()
 
-	for _, node := range s.network.Here() {
+	processes := slices.Concat(s.network.Here(), s.network.HubHosts, s.network.SlicedHosts)
+	for _, node := range processes {
 		all.Go(func() {
 			s.note(sampleMetrics(running, node, start, filepath.Join(s.Out, "metrics", node.Name+".gz")))
 		})
 	}
 	all.Go(func() { s.outcome.Usage = bench.Meter(ctx, s.network.Here(), start, s.schedule.Duration) })
+	all.Go(func() { s.outcome.Sliced = bench.MeterSliced(ctx, s.network, start, s.schedule.Duration) })
 	all.Go(func() {
-		name := fmt.Sprintf("%d, %s: %s", s.Host, host.Address, cmp.Or(strings.Join(devnet.Names(s.network.Here()), " "), "load"))
+		name := fmt.Sprintf("%d, %s: %s", s.Host, host.Address, cmp.Or(strings.Join(devnet.Names(processes), " "), "load"))
 		s.outcome.Time = bench.MeterHost(ctx, name, start, s.schedule.Duration)
 	})
 	all.Go(func() { s.outcome.Faults = faults.Apply(running, start) })
@@ -152,7 +155,7 @@ func (s *Step) play(ctx context.Context) error {
 			s.outcome.CopyFailure = err.Error()
 		}
 	}
-	if len(s.network.Here()) > 0 {
+	if len(processes) > 0 {
 		wait.Until(ctx, quiet.Add(lingering))
 	}
 	return nil
@@ -218,7 +221,7 @@ func (s *Step) watchExits(ctx context.Context) {
 }
 
 // offer runs the host's i-th load.
-func (s *Step) offer(ctx context.Context, i int, part Load, start func(context.Context) (time.Time, error)) (err error) {
+func (s *Step) offer(ctx context.Context, i int, part Part, start func(context.Context) (time.Time, error)) (err error) {
 	file, err := os.Create(filepath.Join(s.Out, historyFile(i)))
 	if err != nil {
 		return err
@@ -228,7 +231,7 @@ func (s *Step) offer(ctx context.Context, i int, part Load, start func(context.C
 		KeyMix:  devnet.KeyMix(s.Plan.Scenario.P256Percent),
 		Network: s.network.Genesis.Network, Validators: bench.Endpoints(s.network.Validators), Readers: bench.Endpoints(s.network.Readers),
 		Schedule: s.schedule, Map: s.Plan.Scenario.Map, Balance: chain.Amount(s.Plan.Scenario.Balance), Clients: s.Plan.Clients,
-		TapPercent: s.Plan.TapPercent, Tills: s.Plan.Tills, SampleWaits: true,
+		Sliced: bench.SlicedEndpoints(s.network.Sliced), TapPercent: s.Plan.TapPercent, Tills: s.Plan.Tills, SampleWaits: true,
 		Region: part.Site, Part: part.Part, Parts: part.Parts, Start: start, History: file, Progress: s.Progress,
 	}
 	if s.network.Emulates() {

@@ -2,6 +2,7 @@ package indexbench
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"runtime"
@@ -30,9 +31,9 @@ const sampledPartials = 100
 // A flow is what entered and left an account.
 type flow struct{ in, out uint64 }
 
-// Verify reads the chain's history from a node. It fails unless a database of a share of the accounts has each of their final payments, in
+// Verify reads the chain's history from a node. It fails unless a database of some accounts has each of their final payments, in
 // its place and with its terms, and no other; and unless the totals of a sample of accounts agree with their postings.
-func Verify(ctx context.Context, db *database.DB, node *client.Client, share api.Share) (Verified, error) {
+func Verify(ctx context.Context, db *database.DB, node *client.Client, scope Scope) (Verified, error) {
 	progress, err := db.Progress(ctx)
 	if err != nil {
 		return Verified{}, err
@@ -41,36 +42,36 @@ func Verify(ctx context.Context, db *database.DB, node *client.Client, share api
 	checks, ctx := errgroup.WithContext(ctx)
 	checks.SetLimit(runtime.GOMAXPROCS(0))
 	var totals map[chain.Address]flow
-	holds := func(account chain.Address) bool { return api.ShareOf(account, share.Of) == share.Index }
-	// It takes every receipt, so as not to share a mistake of the node's filter.
-	unwanted := func(r api.Receipt) bool {
-		named := func(account chain.Address) bool { return account != chain.Address{} && holds(account) }
-		return !r.Outcome.Settles() || share.Of > 1 && !r.HasLeg(func(leg chain.Posting) bool { return named(leg.From) || named(leg.To) })
+	held := holdings{scope, map[chain.Address]chain.Address{}, map[chain.Address]chain.Address{}}
+	for _, account := range scope.Spread {
+		sample[account] = true
 	}
+	// It takes every receipt, so as not to share a mistake of the node's filter.
 	for event, err := range node.Follow(ctx, api.SubscribeParams{FromSeq: 1, Signed: true}) {
 		if err != nil {
 			return report, errors.Join(checks.Wait(), err)
 		} else if event.Type != api.EventPartial {
 			continue
 		}
-		receipts := slices.DeleteFunc(event.Receipts, unwanted)
+		receipts := held.sift(event.Receipts)
 		for i := range receipts {
 			for p := range receipts[i].Postings() {
-				if p.Debits() {
+				if p.Debits() && held.counts(p.From, firstPayee(&receipts[i])) {
 					flows[p.From] = flow{flows[p.From].in, flows[p.From].out + uint64(p.Amount)}
 				}
-				if p.Credits() {
+				if p.Credits() && held.counts(p.To, p.From) {
 					flows[p.To] = flow{flows[p.To].in + uint64(p.Amount), flows[p.To].out}
 				}
 				if i == 0 && event.Position.Seq%(1+progress.Final/sampledPartials) == 0 {
-					sample[p.From], sample[p.To] = true, true
+					sample[p.From], sample[p.To] = sample[p.From] || held.has(p.From), sample[p.To] || held.has(p.To)
 				}
 			}
 		}
+		held.settle()
 		report.Payments += len(receipts)
 		checks.Go(func() error { return compareRows(ctx, db, event.Position.Seq, receipts) })
 		if event.Position.Seq >= report.Partials && totals == nil { // The index may have gone on meanwhile.
-			if totals, report.Partials, err = readTotals(ctx, db, sample, holds); err != nil {
+			if totals, report.Partials, err = readTotals(ctx, db, sample); err != nil {
 				return report, errors.Join(checks.Wait(), err)
 			}
 		}
@@ -95,19 +96,24 @@ func compareRows(ctx context.Context, db *database.DB, seq uint64, receipts []ap
 			return history.NewReceipt(&row.Receipt) == history.NewReceipt(&r)
 		}
 		if err == nil && !slices.EqualFunc(rows, receipts, same) {
-			return fmt.Errorf("the %d rows of partial block %d differ from its %d payments", len(rows), seq, len(receipts))
+			at := 0
+			for at < min(len(rows), len(receipts)) && same(rows[at], receipts[at]) {
+				at++
+			}
+			first, _ := json.Marshal(receipts[at:min(at+1, len(receipts))])
+			return fmt.Errorf("the %d rows of partial block %d differ from its %d payments, first at %s", len(rows), seq, len(receipts), first)
 		}
 		return err
 	})
 }
 
 // readTotals returns those of some accounts, and the final partial block that they reach.
-func readTotals(ctx context.Context, db *database.DB, accounts map[chain.Address]bool, holds func(chain.Address) bool) (totals map[chain.Address]flow, final uint64, err error) {
+func readTotals(ctx context.Context, db *database.DB, accounts map[chain.Address]bool) (totals map[chain.Address]flow, final uint64, err error) {
 	totals = map[chain.Address]flow{}
 	err = db.View(ctx, func(ctx context.Context, v *database.View) error {
 		final = v.Final
-		for account := range accounts {
-			if !holds(account) {
+		for account, wanted := range accounts {
+			if !wanted {
 				continue
 			}
 			all, err := v.DailyTotals(ctx, account, []time.Time{time.Unix(0, 0), v.Time.Time().Add(time.Hour)})

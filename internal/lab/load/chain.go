@@ -14,12 +14,15 @@ import (
 	"kestrel/client"
 	"kestrel/internal/lab/devnet"
 	"kestrel/internal/lab/history"
+	"kestrel/internal/wait"
 )
 
 const (
 	// fetchWindow is how many blocks are fetched at once.
 	fetchWindow   = 16
 	fetchPatience = 30 * time.Second
+	// rateLimitPause is the wait before a block is asked for again.
+	rateLimitPause = 100 * time.Millisecond
 	// finalPatience is how long the record waits for the latest partial block to become final.
 	finalPatience = 5 * time.Second
 )
@@ -194,10 +197,7 @@ func fetchBlock(ctx context.Context, archives []*archive, number uint64) (*api.B
 		if a.final < number {
 			continue
 		}
-		asking, cancel := context.WithTimeout(ctx, fetchPatience)
-		var block api.Block
-		err := a.conn.Call(asking, api.MethodBlock, api.BlockParams{Number: number, SubBlocks: true}, &block)
-		cancel()
+		block, err := a.block(ctx, number)
 		if err == nil && block.Level == chain.Final {
 			return &block, nil
 		} else if err == nil {
@@ -206,4 +206,16 @@ func fetchBlock(ctx context.Context, archives []*archive, number uint64) (*api.B
 		errs = append(errs, fmt.Errorf("%s: %w", a.name, err))
 	}
 	return nil, fmt.Errorf("no validator gives final block %d: %w", number, errors.Join(errs...))
+}
+
+// block waits out the node's rate limit, which a fast machine reaches since a block counts as many calls.
+func (a *archive) block(ctx context.Context, number uint64) (block api.Block, err error) {
+	ctx, cancel := context.WithTimeout(ctx, fetchPatience)
+	defer cancel()
+	for {
+		err = a.conn.Call(ctx, api.MethodBlock, api.BlockParams{Number: number, SubBlocks: true}, &block)
+		if refusal, ok := errors.AsType[*api.Error](err); !ok || refusal.Code != api.CodeRateLimited || !wait.For(ctx, rateLimitPause) {
+			return block, err
+		}
+	}
 }

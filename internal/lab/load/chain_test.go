@@ -15,7 +15,7 @@ import (
 	"kestrel/internal/lab/chaintest"
 )
 
-// archiveRefusing is a validator with four final blocks, which answers a request for the second with an error.
+// archiveRefusing is a validator with four final blocks, which answers the first request for the second with an error.
 func archiveRefusing(t *testing.T, code api.Code) Endpoint {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 		socket, err := websocket.Accept(w, request, nil)
@@ -23,7 +23,7 @@ func archiveRefusing(t *testing.T, code api.Code) Endpoint {
 			return
 		}
 		defer func() { _ = socket.CloseNow() }()
-		for {
+		for refused := false; ; {
 			var call struct {
 				ID     uint64          `json:"id"`
 				Method string          `json:"method"`
@@ -36,8 +36,8 @@ func archiveRefusing(t *testing.T, code api.Code) Endpoint {
 			switch {
 			case call.Method == api.MethodStatus:
 				answer["result"] = map[string]any{"final": chain.Position{Block: 4}}
-			case call.Params.Number == 2:
-				answer["error"] = api.Errorf(code, "not this one")
+			case call.Params.Number == 2 && !refused:
+				answer["error"], refused = api.Errorf(code, "not this one"), true
 			default:
 				answer["result"] = map[string]any{"level": chain.Final}
 			}
@@ -50,9 +50,9 @@ func archiveRefusing(t *testing.T, code api.Code) Endpoint {
 
 func TestACopyOfTheChainGoesOnPastBlocksThatTheValidatorLacks(t *testing.T) {
 	network := chaintest.NewNetwork(1, 1, 0).Genesis.Network
-	for code, want := range map[api.Code][]uint64{api.CodePruned: {1, 3, 4}, api.CodeInternal: {1}} {
+	for code, want := range map[api.Code][]uint64{api.CodePruned: {1, 3, 4}, api.CodeRateLimited: {1, 2, 3, 4}, api.CodeInternal: {1}} {
 		blocks, err := SaveChain(t.Context(), io.Discard, network, nil, archiveRefusing(t, code))
-		if !slices.Equal(blocks, want) || (err == nil) != (code == api.CodePruned) {
+		if !slices.Equal(blocks, want) || (err != nil) != (code == api.CodeInternal) {
 			t.Errorf("after error %d it has blocks %v, and says %v", code, blocks, err)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"net/url"
+	"slices"
 	"sync"
 	"time"
 
@@ -21,7 +22,7 @@ import (
 // goClients are the real Go clients that pay a share of the purchases, in place of the shipped wallets' copy of their rules.
 // The load only watches such a purchase: it records the client's sends and answers, and times it at its shop like any other.
 type goClients struct {
-	// byHome has one for each validator whose wallets are on this host. It lists the same nodes as that validator's shipped wallets.
+	// byHome has one for each validator whose wallets are on this host. It lists the nodes of walletNodes.
 	byHome []*client.Client
 	// unrecorded counts their sends that are not yet in the history.
 	unrecorded sync.WaitGroup
@@ -35,8 +36,8 @@ func (l *Load) connectGoClients(ctx context.Context) error {
 	errs := make([]error, len(l.validators))
 	var all sync.WaitGroup
 	for i, home := range l.validators {
-		config := l.clientConfig(l.wallets[i].nodes)
 		if l.markets[home.clientSite].homes > 0 {
+			config := l.clientConfig(l.walletNodes(chain.Validator(i)))
 			all.Go(func() { l.goClients.byHome[i], errs[i] = client.Connect(ctx, config) })
 		}
 	}
@@ -45,6 +46,18 @@ func (l *Load) connectGoClients(ctx context.Context) error {
 		return fmt.Errorf("connecting the Go clients: %w", err)
 	}
 	return nil
+}
+
+// walletNodes returns the nodes of a validator's shipped wallets, and as the second a read node of their site,
+// if that has both the validator and a read node that is open to them, and there are other sites.
+func (l *Load) walletNodes(home chain.Validator) []*node {
+	nodes, m := l.wallets[home].nodes, l.markets[l.validators[home].clientSite]
+	reader := l.shops[m.first+int(home)%m.homes].home
+	firstFar := slices.IndexFunc(nodes, func(n *node) bool { return n.elsewhere })
+	if len(l.config.Readers) == 0 || l.config.PublicReaders || firstFar <= 0 || reader.elsewhere {
+		return nodes
+	}
+	return slices.Insert(slices.Clone(nodes), 1, reader)
 }
 
 func (l *Load) clientConfig(nodes []*node) client.Config {
@@ -93,7 +106,7 @@ func (l *Load) payBy(ctx context.Context, wallet *client.Client, p *purchase, ho
 	l.tally.update(func(r *Results) { r.ByGoClient++ })
 	ctx, cancel := context.WithTimeout(ctx, l.expiry(p)+abandonAfter-l.now())
 	defer cancel()
-	nodes := l.wallets[home].nodes
+	nodes := l.walletNodes(home)
 	ctx = clienttrace.With(ctx, &clienttrace.Hooks{
 		Send: func(node int, payment *chain.Payment) func(*api.Payment, error) {
 			return l.watchSend(p, nodes[node], payment)
@@ -124,7 +137,7 @@ func (l *Load) watchSend(p *purchase, n *node, payment *chain.Payment) func(*api
 	})
 	l.goClients.unrecorded.Add(1)
 	record := &history.Send{ID: payment.ID, Lane: payment.Lane, Nonce: payment.Nonce, Invalid: l.invalid(p)}
-	return l.recordSend(n, record, func(answer *api.Payment, err error) {
+	return l.recordSend(n, record, &p.Order, func(answer *api.Payment, err error) {
 		defer l.goClients.unrecorded.Done()
 		l.hearOfSend(p, s, answer, err)
 	})

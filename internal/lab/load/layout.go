@@ -113,10 +113,14 @@ func (l *Load) openMarket(sources [][]*node, nearValidators []*node) market {
 
 // shopOf returns the index of a purchase's shop, if the purchase is this host's.
 func (l *Load) shopOf(order *Order) (shop int, ours bool) {
-	m := l.markets[l.siteOf(order)]
+	return l.shopAt(l.siteOf(order), order.Payee)
+}
+
+func (l *Load) shopAt(site int, payee uint32) (shop int, ours bool) {
+	m := l.markets[site]
 	if m.homes == 0 {
 		return 0, false
 	}
-	share := int(api.ShareOf(l.address(order.Payee), uint32(l.config.Parts*m.homes)))
+	share := int(api.ShareOf(l.address(payee), uint32(l.config.Parts*m.homes)))
 	return m.first + share%m.homes, share/m.homes == l.config.Part
 }

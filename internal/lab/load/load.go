@@ -62,7 +62,7 @@ type Config struct {
 	GoClientPercent int
 	// TapPercent is the share of them that are whole sales by the Go client, from the request to the till's receipt.
 	TapPercent float64
-	// Tills is how many Go clients stay connected to each read node, from all hosts together, and make a sale now and then.
+	// Tills is how many Go clients stay connected to each sliced node, or without any to each read node, from all hosts together, and make a sale now and then.
 	Tills int
 	// PublicReaders says that the read nodes are open to payers, and allow one address little. The taps' tills then connect as those do.
 	PublicReaders bool
@@ -112,7 +112,7 @@ type Load struct {
 	markets         []market // by site
 	shops           []*shop
 	sliced          slicedShops
-	tills           []tillGroup      // by shop
+	tills           map[*shop]tillGroup
 	verdictStreams  []*verdictStream // by shop
 	witnesses       []*witness
 	subscribers     atomic.Uint32 // how many have been numbered

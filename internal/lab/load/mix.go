@@ -205,7 +205,7 @@ func (q *repeatQueue) Pop() (last any) {
 }
 
 // busyShop is the account to which [Schedule.WithBusyShop] turns purchases.
-const busyShop = feeAccount + 1
+const busyShop = 1
 
 // WithBusyShop makes one shop the payee of a share of the purchases.
 func (s Schedule) WithBusyShop(share float64) Schedule {

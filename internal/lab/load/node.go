@@ -226,9 +226,19 @@ func (n *node) unwell() bool { return !n.connected() || n.stale.Load() }
 func (n *node) usable() bool { return !n.troubled.Load() }
 
 // backedUp reports whether sends are queuing on any of its connections, which all share one way to it.
-func (n *node) backedUp() bool {
+func (n *node) backedUp() bool { return n.anyConn((*client.Conn).BackedUp) }
+
+// lacksRoomFor is backedUp for a shipped wallet's purchase.
+func (n *node) lacksRoomFor(c *retry.Course) bool {
+	if c.Failures > 0 {
+		return n.anyConn((*client.Conn).BackedUpForRepeats)
+	}
+	return n.backedUp()
+}
+
+func (n *node) anyConn(is func(*client.Conn) bool) bool {
 	for i := range n.conns {
-		if conn := n.conns[i].Load(); conn != nil && conn.BackedUp() {
+		if conn := n.conns[i].Load(); conn != nil && is(conn) {
 			return true
 		}
 	}

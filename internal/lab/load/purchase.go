@@ -133,7 +133,7 @@ func (p *purchase) judge(verdict sendState, now time.Duration, t *tally, covers 
 	for _, s := range p.sends {
 		if s.state == sendAccepted && covers(s) {
 			s.state = verdict
-			t.verdict(s, InMillis(now-s.since))
+			t.verdict(p, s, InMillis(now-s.since))
 		}
 	}
 }

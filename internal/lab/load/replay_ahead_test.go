@@ -1,9 +1,12 @@
 package load
 
 import (
+	"context"
+	"sync"
 	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/node/chores"
 	"kestrel/internal/state/receiptblock"
 	"kestrel/internal/state/replica"
 )
@@ -26,10 +29,7 @@ func (r *replay) nextSlot() chain.Slot { return max(r.Head().Header.Child().Slot
 func (r *replay) plan() {
 	subs, prepared := r.take()
 	r.Expect(r.Term.Epoch(), r.nextSlot(), subs, prepared)
-	select {
-	case r.woken <- struct{}{}:
-	default:
-	}
+	nudge(r.woken)
 }
 
 func (r *replay) speculate() {
@@ -42,7 +42,7 @@ func (r *replay) speculate() {
 
 // noteBeat is for one goroutine at a time for each figure.
 func (r *replay) noteBeat(waits *Waits, due time.Duration) {
-	if due >= r.duration/2 {
+	if due >= r.Duration/2 {
 		waits.Add(InMillis(r.now() - due))
 	}
 }
@@ -52,20 +52,13 @@ type shownPartial struct {
 	due time.Duration
 }
 
-// follow is a read node's one goroutine, without the link. It does its chores when nothing else waits.
-func (r *replay) follow() {
-	ready := make(chan struct{})
-	close(ready)
-	for ahead, chores := r.Ahead.Latest(), ready; ; {
-		if len(r.beats) > 0 || ahead != r.Ahead.Latest() {
-			chores = nil
-		}
+// follow is a read node's goroutine, without the link.
+func (r *replay) follow(ctx context.Context) {
+	worker, choreDone, stop := startChores(ctx)
+	defer stop()
+	for ahead := r.Ahead.Latest(); ; worker.Assign(r.reader.Chore()) {
 		select {
-		case <-chores:
-			if !r.reader.Work() {
-				chores = nil
-			}
-			continue
+		case <-choreDone:
 		case <-ahead.Superseded():
 			if ahead = r.Ahead.Latest(); ahead.Parent != r.reader.Head().Header.Hash && len(r.beats) > 0 {
 				r.readPartial(<-r.beats)
@@ -77,7 +70,27 @@ func (r *replay) follow() {
 			}
 			r.readPartial(shown)
 		}
-		chores = ready
+	}
+}
+
+// startChores returns a worker that never rests.
+func startChores(ctx context.Context) (_ *chores.Worker, done <-chan struct{}, stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	finished := make(chan struct{}, 1)
+	worker := chores.NewWorker(func() { nudge(finished) })
+	worker.Hurry(true)
+	var running sync.WaitGroup
+	running.Go(func() { worker.Run(ctx) })
+	return worker, finished, func() {
+		cancel()
+		running.Wait()
+	}
+}
+
+func nudge(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
 	}
 }
 

@@ -1,11 +1,12 @@
 package load
 
 import (
-	"cmp"
 	"context"
 	"flag"
 	"fmt"
+	"os"
 	"runtime"
+	"runtime/pprof"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,11 +16,10 @@ import (
 
 	"kestrel/chain"
 	"kestrel/internal/lab/chaintest"
-	"kestrel/internal/lab/scenario"
 	"kestrel/internal/node/heap"
 	"kestrel/internal/node/parallel"
 	"kestrel/internal/protocol/lane"
-	"kestrel/internal/state/genesis"
+	"kestrel/internal/state/ledger"
 	"kestrel/internal/state/replica"
 	"kestrel/internal/state/store"
 	"kestrel/internal/wait"
@@ -27,22 +27,30 @@ import (
 
 var (
 	replayRate     = flag.Float64("replay.rate", 400_000, "payments a second")
-	replayDuration = flag.Duration("replay.duration", 8*time.Second, "of the recording, of which the second half is measured")
+	replayDuration = flag.Duration("replay.duration", 24*time.Second, "of the recording, of which the second half is measured. Payments begin to expire after 10 s")
 	replayAccounts = flag.Int("replay.accounts", 3_000_000, "opening accounts")
 	replayRetail   = flag.Bool("replay.retail", false, "the retail mix, with a busy shop and new accounts")
 	replayAhead    = flag.Bool("replay.ahead", true, "execute and stream during the beat")
 	replayReader   = flag.Bool("replay.reader", false, "add a read node, which shares the processors")
+	replayIdle     = flag.Int("replay.idle", 0, "so many more accounts, which only take memory. It rules out a read node and a recovery")
+	replayRecovery = flag.Bool("replay.recovery", false, "afterwards, time a restart and another validator's catching up")
+	replayFile     = flag.String("replay.file", "", "keep the recording in this file, or take it from there and ignore the rate, the duration and the mix")
+	replayProfile  = flag.String("replay.profile", "", "write a processor profile of the measured half, with a label for the read node")
 	replayReserve  = flag.Uint64("replay.reserve", 0, "MiB of memory to reserve")
 )
 
 // BenchmarkReplay plays the sub-blocks of 40 lanes to one validator's stages, each at its time. docs/testing.md says what it leaves out.
 func BenchmarkReplay(b *testing.B) {
-	recording := record(b, *replayRate, *replayDuration, *replayAccounts, *replayRetail)
-	if *replayReserve > 0 {
-		<-heap.Reserve(b.Context(), *replayReserve*heap.MiB)
-	}
+	recording := kept(b, *replayFile, func() *tape { return record(b, *replayRate, *replayDuration, *replayAccounts, *replayRetail) }).load(b)
 	for b.Loop() {
-		r := recording.play(b, *replayAhead, *replayReader)
+		origin := recording.withIdleAccounts(*replayIdle)
+		reserved, release := context.WithCancel(b.Context())
+		if *replayReserve > 0 {
+			<-heap.Reserve(reserved, *replayReserve*heap.MiB)
+		}
+		stop := profileAfter(b, recording.Duration/2, *replayProfile)
+		r := recording.play(b, origin, *replayAhead, *replayReader)
+		stop()
 		for name, waits := range map[string]*Waits{"checked": &r.checked, "executed": &r.executed, "synced": &r.synced, "beat-to-signed": &r.signed, "beat-to-read": &r.read} {
 			b.ReportMetric(float64(waits.Quantile(0.5)), name+"-p50-ms")
 			b.ReportMetric(float64(waits.Quantile(0.99)), name+"-p99-ms")
@@ -50,20 +58,48 @@ func BenchmarkReplay(b *testing.B) {
 		b.ReportMetric(r.cpu.Seconds()*1e6/float64(r.measured), "cpu-µs/payment")
 		b.ReportMetric(100*r.loopBusy.Seconds()/r.lasted.Seconds(), "loop-busy-%")
 		b.ReportMetric(float64(r.measured)/r.lasted.Seconds(), "payments/s")
+		b.ReportMetric(float64(r.peakMemory())/(1<<30), "peak-GiB")
+		if *replayRecovery {
+			b.ReportMetric(r.restart(), "restart-payments/s")
+			b.ReportMetric(r.catchUp(), "catch-up-payments/s")
+		}
 		b.ReportMetric(100*float64(r.paid)/float64(r.payments), "paid-%")
+		release()
+	}
+}
+
+// profileAfter does nothing without a path.
+func profileAfter(t testing.TB, delay time.Duration, path string) (stop func()) {
+	if path == "" {
+		return func() {}
+	}
+	file, err := os.Create(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	time.AfterFunc(delay, func() {
+		if err := pprof.StartCPUProfile(file); err != nil {
+			t.Error(err)
+		}
+	})
+	return func() {
+		pprof.StopCPUProfile()
+		file.Close()
 	}
 }
 
 func TestAReplayExecutesEveryRecordedPaymentAndKeepsTheirPace(t *testing.T) {
-	recording := record(t, 2000, 1500*time.Millisecond, 5000, true)
+	recording := record(t, 2000, 1500*time.Millisecond, 5000, true).load(t)
 	began := time.Now()
-	r := recording.play(t, true, true)
-	if r.payments != recording.payments || r.paid < r.payments*8/10 || r.measured == 0 || r.Locked().Header.Block < 2 || time.Since(began) < recording.duration {
+	r := recording.play(t, nil, true, true)
+	if r.payments != recording.payments || r.paid < r.payments*8/10 || r.measured == 0 || r.Locked().Header.Block < 2 || time.Since(began) < recording.Duration {
 		t.Errorf("of %d payments it executed %d, paid %d and measured %d, up to block %d, in %v", recording.payments, r.payments, r.paid, r.measured, r.Locked().Header.Block, time.Since(began))
 	}
 	if got := r.reader.Head().Header; got != r.Head().Header {
 		t.Errorf("the read node has got to partial block %d", got.Seq)
 	}
+	r.restart()
+	r.catchUp()
 }
 
 const (
@@ -72,84 +108,8 @@ const (
 	replayBatch = 512
 	// lockLag is how many partial blocks the lock is behind, so that execution meets as many layers as in a network.
 	lockLag = 3
+	never   = 1 << 40
 )
-
-// A recording is the signed sub-blocks of all lanes, in the order of their cuts.
-type recording struct {
-	network  *chaintest.Network
-	duration time.Duration
-	subs     []recordedSub
-	payments int
-}
-
-type recordedSub struct {
-	at      time.Duration
-	encoded []byte
-	size    int
-}
-
-func record(t testing.TB, rate float64, duration time.Duration, accounts int, retail bool) *recording {
-	shape := Shape{Validators: replayLanes, Accounts: accounts, Balance: 1000 * chain.Unit}
-	if retail {
-		shape.Usage = scenario.AccountUsage{Openings: min(12_000, rate/10)}
-	}
-	schedule := Mix(1, rate, duration, shape)
-	if retail {
-		schedule = schedule.WithBusyShop(0.3).WithRetail(1, shape)
-	}
-	l := &Load{config: Config{Balance: shape.Balance, Schedule: schedule}, survey: schedule.survey(shape)}
-	l.start.Store(new(time.Unix(1_800_000_000, 0)))
-	l.makeSigners(max(accounts, len(l.survey.keys)))
-	network, opening := chaintest.NewNetworkIn(chain.LatestProtocol, replayLanes, 0, chain.SlotAt(l.chainTime(0))), make([]chain.Account, accounts)
-	parallel.For(accounts, func(i int) { opening[i] = chain.Account{Address: l.address(uint32(i)), Balance: shape.Balance} })
-	var err error
-	if network.Genesis, err = genesis.Build(network.Network.Genesis, opening); err != nil {
-		t.Fatal(err)
-	}
-	l.network = network.Network
-	l.desks.capped.Store(true)
-
-	cuts := cutLanes(schedule)
-	r := &recording{network: network, duration: duration, subs: make([]recordedSub, len(cuts))}
-	parallel.For(len(cuts), func(i int) {
-		rows := cuts[i].rows
-		sub := &chain.SubBlock{Chain: l.network.ID, Lane: rows[0].Validator, Payments: make([]chain.Payment, len(rows))}
-		for j := range rows {
-			sub.Payments[j] = l.sign(&rows[j].Order, sub.Lane)
-		}
-		sub.Sign(network.ValidatorKeys[sub.Lane])
-		r.subs[i] = recordedSub{cuts[i].at, sub.Encoded(), len(rows)}
-	})
-	for _, sub := range r.subs {
-		r.payments += sub.size
-	}
-	return r
-}
-
-type laneCut struct {
-	at   time.Duration
-	rows []Row
-}
-
-// cutLanes cuts about as a busy lane does: at 192 payments, or when the first has waited for 30 ms.
-func cutLanes(schedule Schedule) (cuts []laneCut) {
-	const full, linger = 192, 30 * time.Millisecond
-	var open [replayLanes]laneCut
-	for row := range schedule.Rows {
-		cut := &open[row.Validator]
-		if cut.rows != nil && cut.at <= row.At {
-			cuts, *cut = append(cuts, *cut), laneCut{}
-		}
-		if cut.rows = append(cut.rows, row); len(cut.rows) == 1 {
-			cut.at = row.At + linger
-		} else if len(cut.rows) == full {
-			cut.at = row.At
-		}
-	}
-	cuts = append(cuts, slices.DeleteFunc(open[:], func(cut laneCut) bool { return cut.rows == nil })...)
-	slices.SortStableFunc(cuts, func(a, b laneCut) int { return cmp.Compare(a.at, b.at) })
-	return cuts
-}
 
 // A replay is one validator's stages, which run side by side as in the real one: checks on all processors, the loop, the syncs and the chores.
 type replay struct {
@@ -185,15 +145,17 @@ type pooledSub struct {
 	prepared replica.Prepared
 }
 
-func (rec *recording) play(t testing.TB, ahead, withReader bool) *replay {
-	r := &replay{recording: rec, t: t, Node: rec.network.NewNodeIn(t.TempDir(), replica.Options{SideBySide: parallel.For, CheckpointEvery: 1 << 40})}
-	defer r.Store.Close()
+func (rec *recording) play(t testing.TB, origin *ledger.Ledger, ahead, withReader bool) *replay {
+	r := &replay{recording: rec, t: t, Node: rec.network.NewNodeIn(t.TempDir(), replica.Options{
+		SideBySide: parallel.For, Origin: origin, CheckpointEvery: never, CheckpointPhase: rec.savedBlock(),
+	})}
+	t.Cleanup(func() { r.Store.Close() })
 	r.ahead, r.woken, r.beats = ahead, make(chan struct{}, 1), make(chan shownPartial, 1<<16)
 	if withReader {
-		r.reader = rec.network.NewNode(replica.Options{SideBySide: parallel.For, CheckpointEvery: 1 << 40, LazyRoots: true})
+		r.reader = rec.network.NewNode(replica.Options{SideBySide: parallel.For, CheckpointEvery: never, LazyRoots: true})
 	}
 	runtime.GC()
-	batches, syncs, chores, choreDone := make(chan []recordedSub, len(rec.subs)), make(chan uint64, 1<<16), make(chan *replica.Chore, 1), make(chan struct{}, 1)
+	batches, syncs := make(chan []recordedSub, len(rec.Subs)), make(chan uint64, 1<<16)
 	r.start = time.Now()
 	var stages sync.WaitGroup
 	stages.Go(func() { r.deliver(t.Context(), batches) })
@@ -201,32 +163,27 @@ func (rec *recording) play(t testing.TB, ahead, withReader bool) *replay {
 		stages.Go(func() { r.check(batches) })
 	}
 	stages.Go(func() { r.sync(syncs) })
-	stages.Go(func() {
-		for chore := range chores {
-			for !chore.Step() {
-			}
-			choreDone <- struct{}{}
-		}
-	})
 	stages.Go(r.speculate)
 	if withReader {
-		stages.Go(r.follow)
+		stages.Go(func() { pprof.Do(t.Context(), pprof.Labels("node", "reader"), r.follow) })
 	}
-	r.loop(syncs, chores, choreDone)
+	r.loop(syncs)
 	close(r.woken)
 	close(r.beats)
 	close(syncs)
-	close(chores)
 	stages.Wait()
 	return r
 }
+
+// savedBlock is that of the validator's one checkpoint, early in the measured half.
+func (rec *recording) savedBlock() uint64 { return uint64(rec.Duration/chain.SlotDuration)/2 + 1 }
 
 func (r *replay) now() time.Duration { return time.Since(r.start) }
 
 // note needs the lock.
 func (r *replay) note(waits *Waits, subs []pooledSub) {
 	for _, sub := range subs {
-		if sub.at >= r.duration/2 {
+		if sub.at >= r.Duration/2 {
 			waits.Add(InMillis(r.now() - sub.at))
 		}
 	}
@@ -236,12 +193,12 @@ func (r *replay) note(waits *Waits, subs []pooledSub) {
 func (r *replay) deliver(ctx context.Context, batches chan<- []recordedSub) {
 	const linger = 25 * time.Millisecond
 	defer close(batches)
-	for rest := r.subs; len(rest) > 0; {
+	for rest := r.Subs; len(rest) > 0; {
 		count := 0
-		for size := 0; count < len(rest) && size < replayBatch && rest[count].at-rest[0].at < linger; count++ {
-			size += rest[count].size
+		for size := 0; count < len(rest) && size < replayBatch && rest[count].At-rest[0].At < linger; count++ {
+			size += rest[count].Size
 		}
-		wait.For(ctx, rest[count-1].at-r.now())
+		wait.For(ctx, rest[count-1].At-r.now())
 		batches <- rest[:count]
 		rest = rest[count:]
 	}
@@ -252,7 +209,7 @@ func (r *replay) check(batches <-chan []recordedSub) {
 	for batch := range batches {
 		subs, checked := make([]*chain.SubBlock, len(batch)), make([]pooledSub, len(batch))
 		for i := range batch {
-			sub, err := chain.Decode[chain.SubBlock](batch[i].encoded)
+			sub, err := chain.Decode[chain.SubBlock](batch[i].Encoded)
 			if err != nil {
 				panic(fmt.Sprint("a recorded sub-block: ", err)) // The loop would wait for it for ever.
 			}
@@ -262,7 +219,7 @@ func (r *replay) check(batches <-chan []recordedSub) {
 			r.t.Error("a recorded signature is false")
 		}
 		for i, sub := range subs {
-			checked[i] = pooledSub{batch[i].at, sub, r.Prepare(sub.Payments)}
+			checked[i] = pooledSub{batch[i].At, sub, r.Prepare(sub.Payments)}
 		}
 		r.mu.Lock()
 		r.pool = append(r.pool, checked...)
@@ -297,10 +254,13 @@ func processorTime() time.Duration {
 }
 
 // loop makes a partial block at each beat, or at once if it has missed that, until every payment has executed.
-func (r *replay) loop(syncs chan<- uint64, chores chan<- *replica.Chore, choreDone <-chan struct{}) {
-	var working bool
+func (r *replay) loop(syncs chan<- uint64) {
+	worker, choreDone, stop := startChores(r.t.Context())
+	defer stop()
 	var from, cpuBefore, busy time.Duration
 	var paymentsBefore int
+	var saving sync.WaitGroup
+	defer saving.Wait()
 	for due := chain.PartialInterval; r.payments < r.recording.payments; {
 		var began time.Duration
 		select {
@@ -308,17 +268,21 @@ func (r *replay) loop(syncs chan<- uint64, chores chan<- *replica.Chore, choreDo
 			began = r.now()
 			r.plan()
 		case <-choreDone:
-			began, working = r.now(), false
+			began = r.now()
 		case <-time.After(due - r.now()):
 			began, due = r.now(), due+chain.PartialInterval
 			r.beat(syncs, due-chain.PartialInterval)
 		}
-		if chore := r.Chore(); chore != nil && !working {
-			working = true
-			chores <- chore
-		}
+		worker.Assign(r.Chore())
 		r.Store.Commit()
-		if busy += r.now() - began; from == 0 && began >= r.duration/2 {
+		if checkpoint := r.Checkpoint(); checkpoint != nil {
+			saving.Go(func() {
+				if err := checkpoint.SaveSlowly(wait.Breather(r.t.Context())); err != nil {
+					r.t.Error(err)
+				}
+			})
+		}
+		if busy += r.now() - began; from == 0 && began >= r.Duration/2 {
 			from, cpuBefore, paymentsBefore, busy = r.now(), processorTime(), r.payments, 0
 		}
 	}
@@ -331,7 +295,7 @@ func (r *replay) take() (subs []*chain.SubBlock, prepared []replica.Prepared) {
 	defer r.mu.Unlock()
 	all, size := append(r.planned, r.pool...), 0 //nolint:gocritic // The plan grows in place.
 	for _, pooled := range all {
-		if size += len(pooled.sub.Payments); size > chain.ProposedPayments {
+		if size += len(pooled.sub.Payments); size > chain.MaxPartialPayments {
 			break
 		}
 		subs, prepared = append(subs, pooled.sub), append(prepared, pooled.prepared)

@@ -90,8 +90,10 @@ type Second struct {
 	ByLane []Waits `json:"by_lane"`
 
 	// DroppedSends also counts those whose purchase another send then completed.
-	DroppedSends   int    `json:"dropped_sends"`
-	SlowestVerdict Millis `json:"slowest_verdict"`
+	DroppedSends int `json:"dropped_sends"`
+	// DroppedCaptures are those of them that capture or release a hold. Such a send also gets that verdict if it comes before its hold.
+	DroppedCaptures int    `json:"dropped_captures"`
+	SlowestVerdict  Millis `json:"slowest_verdict"`
 
 	Finalized    int          `json:"finalized"`
 	Revoked      int          `json:"revoked"`
@@ -225,6 +227,7 @@ func (s *Second) merge(other *Second) {
 	s.SentTwice += other.SentTwice
 	s.Unanswered += other.Unanswered
 	s.DroppedSends += other.DroppedSends
+	s.DroppedCaptures += other.DroppedCaptures
 	s.SlowestVerdict = max(s.SlowestVerdict, other.SlowestVerdict)
 	s.Finalized += other.Finalized
 	s.Revoked += other.Revoked

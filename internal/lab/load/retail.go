@@ -20,8 +20,6 @@ const (
 	feelessEvery = 10
 	// One sale in so many names a fence, as an attempt at a link or with a tip does.
 	fencedEvery = 10
-	// feeAccount gets all the fees.
-	feeAccount = 0
 
 	// What follows from a purchase is due between these times after it.
 	soonestSequel, latestSequel = 1500 * time.Millisecond, 4 * time.Second
@@ -50,7 +48,7 @@ type Retail struct {
 	Fee, ByAddedKey bool
 	// Refunded says that a refund of it will follow.
 	Refunded bool
-	// Origin is the hold or the sale that a capture, a release or a refund is about. Its payee is this order's payer.
+	// Origin is the hold or the sale that a capture, a release or a refund is about, or the grant of an added key. Its payee is this order's payer.
 	Origin Origin
 }
 
@@ -124,7 +122,7 @@ func (r *retailer) convert(row *Row) {
 
 // hasFee depends only on what all of an order's rows share.
 func hasFee(o *Order) bool {
-	return o.Number%feelessEvery != 0 && o.Payee != feeAccount && o.Amount >= 1000
+	return o.Number%feelessEvery != 0 && o.Amount >= 1000
 }
 
 func (r *retailer) hold(o *Order) {

@@ -19,11 +19,11 @@ func (l *Load) retailTerms(order *Order, plain chain.Purchase) (terms chain.Purc
 	var err error
 	switch refund := l.desks.find(order); order.Kind {
 	case SaleOrder:
-		terms, err = plain.WithSale(chain.Sale{Parts: l.feeOf(order), Fence: l.fenceOf(order)})
+		terms, err = plain.WithSale(chain.Sale{Parts: feeOf(order), Fence: l.fenceOf(order)})
 	case HoldOrder:
-		terms, err = plain.WithSale(chain.Sale{Parts: l.feeOf(order), HoldUntil: plain.Expiry + holdSeconds})
+		terms, err = plain.WithSale(chain.Sale{Parts: feeOf(order), HoldUntil: plain.Expiry + holdSeconds})
 	case ForgottenHoldOrder:
-		terms, err = plain.WithSale(chain.Sale{Parts: l.feeOf(order), HoldUntil: plain.Expiry + forgottenHoldSeconds})
+		terms, err = plain.WithSale(chain.Sale{Parts: feeOf(order), HoldUntil: plain.Expiry + forgottenHoldSeconds})
 	case CaptureOrder:
 		placed := l.originOf(order)
 		hold := chain.Hold{Amount: placed.Total(), Held: placed.Total(), Parts: placed.Sale().Parts}
@@ -56,11 +56,14 @@ func (l *Load) fenceOf(order *Order) chain.Fence {
 	return 0
 }
 
-func (l *Load) feeOf(order *Order) []chain.Part {
+// FeeAccount gets all the fees of the retail mix, and nothing else.
+var FeeAccount = chain.Address{0xfe, 0xe5}
+
+func feeOf(order *Order) []chain.Part {
 	if !order.Fee {
 		return nil
 	}
-	return []chain.Part{{Payee: l.address(feeAccount), Amount: order.Amount / 100}}
+	return []chain.Part{{Payee: FeeAccount, Amount: order.Amount / 100}}
 }
 
 func (l *Load) originOf(order *Order) chain.Purchase {
@@ -73,6 +76,9 @@ func (l *Load) originOf(order *Order) chain.Purchase {
 	return terms
 }
 
+// grantOf returns the id of the purchase that adds the key by which an order is signed.
+func (l *Load) grantOf(order *Order) chain.ID { return new(l.originOf(order)).ID(l.network.ID) }
+
 func (l *Load) signByAddedKey(order *Order, lane chain.Validator) chain.Payment {
 	terms := l.terms(order)
 	terms.Payer = l.address(order.Payer)
@@ -84,6 +90,7 @@ func (l *Load) signByAddedKey(order *Order, lane chain.Validator) chain.Payment 
 
 // unconfirmedKeys lists the accounts that have asked for an added key, and have not seen that become final.
 // Like a real wallet, such an account goes on signing with its first key.
+// A host knows only of its own purchases, so on several hosts a key can be used too soon. The checker then asks the chain.
 type unconfirmedKeys struct{ accounts sync.Map }
 
 // checkKey is called for each row just before it is sent. It reports whether the row's signature is still the right one.

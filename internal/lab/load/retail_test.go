@@ -33,6 +33,11 @@ func TestTheRetailMixHasItsSharesAndEachSequelNamesItsOrigin(t *testing.T) {
 		if row.mayOvertake() && (!hold.IsHold() || hold.Payee != payment.Payer) || payment.IsRefund() && !payment.Reverses(&original) {
 			t.Fatalf("%+v follows nothing", row)
 		}
+		if row.ByAddedKey {
+			if grant := sent[l.grantOf(&row.Order)]; grant.Payer != payment.Payer || grant.KeyChange().Key != payment.Signer {
+				t.Fatalf("%+v names no grant of its key", row)
+			}
+		}
 		for what, is := range map[string]bool{
 			"all": true, "fee": row.Fee, "hold": payment.IsHold(), "capture": payment.IsCapture(), "refund": payment.IsRefund(), "added key": payment.Signer != chain.Address{},
 		} {

@@ -67,6 +67,7 @@ func (s Schedule) InUse(accounts int) func(account int) bool {
 // A survey is what can only be known from the whole of a schedule.
 type survey struct {
 	rows int
+	fees bool
 	// overdrawn marks the opening accounts whose purchases add up to more than their balance.
 	overdrawn []bool
 	// refunds counts each account's.
@@ -96,6 +97,7 @@ func (s Schedule) survey(shape Shape) survey {
 		if result.rows++; row.Kind == RefundOrder {
 			result.refunds[row.Payer]++
 		}
+		result.fees = result.fees || row.Fee
 		result.need(row.Payee, firstKey)
 		if row.ByAddedKey || row.Kind == NewKeyOrder {
 			result.need(row.Payer, firstKey|addedKey)

@@ -59,8 +59,17 @@ type sighting struct {
 
 func (l *Load) newShop(home *node, sources [][]*node, share api.Share) *shop {
 	s := &shop{load: l, home: home, sources: sources, share: share, arrivals: make(chan arrival, mostArrivals)}
-	s.subscriber = l.newSubscriber(api.SubscribeParams{Share: &share}, s.receive)
+	s.subscriber = l.newSubscriber(s.receipts(0), s.receive)
 	return s
+}
+
+// receipts asks for the shop's share from a seq on. It leaves the fee account out where nodes can, or one shop would get nearly the whole chain.
+func (s *shop) receipts(from uint64) api.SubscribeParams {
+	params := api.SubscribeParams{Share: &s.share, FromSeq: from}
+	if s.load.survey.fees && s.load.network.Committee.Version().Rules().Slices {
+		params.Spread = []chain.Address{FeeAccount}
+	}
+	return params
 }
 
 func (s *shop) receive(event *api.Event, arrived time.Time) {

@@ -22,28 +22,31 @@ const (
 	busiestHomed = 200
 	// probedSliced is how many of the sliced nodes are asked questions, as every full node is.
 	probedSliced = 2
-	// settlers is how many payments that set up the homes are in flight at once.
-	settlers = 4096
+	// settlers is how many payments that set up the homes are in flight at once, from all hosts together.
+	settlers      = 4096
+	startPatience = 2 * time.Minute
 )
 
 // slicedShops wait at the sliced nodes. Node i follows the home that account i keeps, and its shop the receipts of that home's members.
-// They never leave it, so their waits are the node's own.
+// They never leave it, so their waits are the node's own. A host has only the members whose purchases at the node's site it sends.
 type slicedShops struct {
 	shops []*shop
 	// byPayee has the shop of each account that has a home.
 	byPayee map[uint32]*shop
+	// rows counts the schedule's purchases from the members of all homes, at all sites.
+	rows int
 }
 
-// shopFor returns the shop at which a row's purchase is timed.
-func (l *Load) shopFor(row *signedRow) *shop {
-	if s := l.sliced.byPayee[row.Payee]; s != nil && s.home.Region == l.siteOf(&row.Order) {
+// shopFor returns the shop at which a purchase is timed, given the index of its shop at a full node.
+func (l *Load) shopFor(order *Order, full int) *shop {
+	if s := l.sliced.byPayee[order.Payee]; s != nil && s.home.Region == l.siteOf(order) {
 		return s
 	}
-	return l.shops[row.shop]
+	return l.shops[full]
 }
 
-// homeMembers shares the mix's shops out among so many homes.
-func (l *Load) homeMembers(homes int) [][]uint32 {
+// homeMembers shares the mix's shops out among so many homes, and counts their sales.
+func (l *Load) homeMembers(homes int) (members [][]uint32, rows int) {
 	sales := make([]int, min(shopCount, l.config.FundedAccounts()))
 	for row := range l.config.Schedule.Rows {
 		if int(row.Payee) < len(sales) {
@@ -52,11 +55,12 @@ func (l *Load) homeMembers(homes int) [][]uint32 {
 	}
 	members, next := make([][]uint32, homes), 0
 	for account, count := range sales {
-		if account != feeAccount && count*busiestHomed <= max(l.survey.rows, busiestHomed*busiestHomed) && len(members[next]) < homeSize {
+		if count*busiestHomed <= max(l.survey.rows, busiestHomed*busiestHomed) && len(members[next]) < homeSize {
 			members[next], next = append(members[next], uint32(account)), (next+1)%homes
+			rows += count
 		}
 	}
-	return members
+	return members, rows
 }
 
 // openSlicedShops moves the shops into their homes, and then has them follow the sliced nodes.
@@ -65,18 +69,28 @@ func (l *Load) openSlicedShops(ctx context.Context) error {
 	if len(nodes) == 0 {
 		return nil
 	}
-	members := l.homeMembers(len(nodes))
+	members, rows := l.homeMembers(len(nodes))
+	all, own := 0, 0
+	for i, n := range nodes {
+		all += len(members[i])
+		members[i] = slices.DeleteFunc(members[i], func(account uint32) bool { _, ours := l.shopAt(n.Region, account); return !ours })
+		own += len(members[i])
+	}
+	nodes = slices.DeleteFunc(nodes, func(n *node) bool { return len(members[n.index]) == 0 })
+	if err := awaitStarted(ctx, nodes); err != nil {
+		return err
+	}
 	began := time.Now()
-	settled, err := l.settleHomes(ctx, members)
+	settled, err := l.settleHomes(ctx, members, 1+settlers*own/max(all, 1))
 	if err != nil {
 		return fmt.Errorf("moving the shops into their homes: %w", err)
 	}
-	l.sliced.byPayee = map[uint32]*shop{}
+	l.sliced.byPayee, l.sliced.rows = map[uint32]*shop{}, rows
 	for i, n := range nodes {
 		market := l.shops[l.markets[n.Region].first]
 		s := &shop{load: l, home: n, sliced: true, sources: market.sources, arrivals: make(chan arrival, mostArrivals/16)}
 		params := api.SubscribeParams{FromSeq: settled + 1, Accounts: []chain.Address{}}
-		for _, account := range members[i] {
+		for _, account := range members[n.index] {
 			l.sliced.byPayee[account], params.Accounts = s, append(params.Accounts, l.address(account))
 		}
 		s.subscriber = l.newSubscriber(params, s.receive)
@@ -97,15 +111,29 @@ func (l *Load) openSlicedShops(ctx context.Context) error {
 	waiting := func(s *shop) bool { return s.passed.Load() <= settled }
 	if await(ctx, 3*attachPatience, func() bool { return !slices.ContainsFunc(l.sliced.shops, waiting) }); slices.ContainsFunc(l.sliced.shops, waiting) {
 		late := slices.DeleteFunc(slices.Clone(l.sliced.shops), func(s *shop) bool { return !waiting(s) })
-		return fmt.Errorf("%d of %d sliced nodes do not serve their shops after %v: is the machine full?", len(late), len(nodes), 3*attachPatience)
+		return fmt.Errorf("%d of %d sliced nodes, such as %s, do not serve their shops after %v: is the machine full?", len(late), len(nodes), late[0].home.Name, 3*attachPatience)
+	}
+	return nil
+}
+
+// awaitStarted waits for nodes that other hosts may still be starting. One that began long after the moves would lack the history that its shop asks for.
+func awaitStarted(ctx context.Context, nodes []*node) error {
+	ctx, cancel := context.WithTimeout(ctx, startPatience)
+	defer cancel()
+	for _, n := range nodes {
+		for _, err := describe(ctx, n.Endpoint); err != nil; _, err = describe(ctx, n.Endpoint) {
+			if !wait.For(ctx, retryInterval) {
+				return fmt.Errorf("the sliced node %s does not answer: %w", n.Name, err)
+			}
+		}
 	}
 	return nil
 }
 
 // settleHomes has each keeper admit its members, and those join. It returns a final seq after which all have.
-func (l *Load) settleHomes(ctx context.Context, members [][]uint32) (uint64, error) {
+func (l *Load) settleHomes(ctx context.Context, members [][]uint32, atOnce int) (uint64, error) {
 	group, settling := errgroup.WithContext(ctx)
-	group.SetLimit(settlers)
+	group.SetLimit(atOnce)
 	for keeper, accounts := range members {
 		for _, account := range accounts {
 			group.Go(func() error {

@@ -40,8 +40,9 @@ type SpanSummary struct {
 	WorstLane   Millis      `json:"worst_lane_p99_ms"`
 	Final       Percentiles `json:"final_ms"`
 
-	DroppedSends   int    `json:"dropped_sends"`
-	SlowestVerdict Millis `json:"slowest_verdict_ms"`
+	DroppedSends    int    `json:"dropped_sends"`
+	DroppedCaptures int    `json:"dropped_captures"`
+	SlowestVerdict  Millis `json:"slowest_verdict_ms"`
 
 	Finalized          int          `json:"finalized"`
 	FinalizedPerSecond float64      `json:"finalized_per_s"`
@@ -64,7 +65,7 @@ func (r *Results) within(span Span, exceptLanes []int, excused []string) SpanSum
 	s := SpanSummary{
 		Span: span, Offered: sum.Offered, Refused: sum.Refused, Dropped: sum.Dropped, Unanswered: sum.Unanswered, SentTwice: sum.SentTwice,
 		Provisional: sum.Provisional.Percentiles(), Served: sum.Provisional.served().Percentiles(), Final: sum.Final.Percentiles(),
-		WorstLane: sum.worstLane(), DroppedSends: sum.DroppedSends, SlowestVerdict: sum.SlowestVerdict,
+		WorstLane: sum.worstLane(), DroppedSends: sum.DroppedSends, DroppedCaptures: sum.DroppedCaptures, SlowestVerdict: sum.SlowestVerdict,
 		Finalized: sum.Finalized, FinalizedPerSecond: math.Round(float64(sum.Finalized)/(span.Until-span.From).Seconds()*10) / 10,
 		LongestSilence: r.LongestSilence(span.From, last, excused), Revoked: sum.Revoked, RevokedValue: sum.RevokedValue,
 	}
@@ -87,15 +88,15 @@ func spanTable(spans []SpanSummary) string {
 	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', tabwriter.AlignRight)
 	fmt.Fprintln(table, "span\toffered\tpaid p99\tother lanes\tif served\tworst second\tfinal p99\t"+
-		"refused\tdropped\tdropped sends\tunanswered\trevoked\tfinalized/s\tslowest verdict\tsilence\t")
+		"refused\tdropped\tdropped sends\tof holds\tunanswered\trevoked\tfinalized/s\tslowest verdict\tsilence\t")
 	for _, s := range spans {
 		others := "-"
 		if s.OtherLanes != nil {
 			others = s.OtherLanes.P99.String()
 		}
-		fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\t%s\t%s\t%d\t%d\t%d\t%d\t%d\t%.0f\t%s\t%s\t\n",
+		fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\t%s\t%s\t%d\t%d\t%d\t%d\t%d\t%d\t%.0f\t%s\t%s\t\n",
 			s.Span, s.Offered, s.Provisional.P99, others, s.Served.P99, s.WorstSecond, s.Final.P99,
-			s.Refused, s.Dropped, s.DroppedSends, s.Unanswered, s.Revoked, s.FinalizedPerSecond, s.SlowestVerdict, s.LongestSilence)
+			s.Refused, s.Dropped, s.DroppedSends, s.DroppedCaptures, s.Unanswered, s.Revoked, s.FinalizedPerSecond, s.SlowestVerdict, s.LongestSilence)
 	}
 	_ = table.Flush() // A strings.Builder takes everything.
 	return text.String()

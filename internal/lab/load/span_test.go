@@ -70,3 +70,14 @@ func TestSpansOfSeveralHosts(t *testing.T) {
 		t.Errorf("the second span is wrong:\n%s", spanTable(spans))
 	}
 }
+
+func TestDroppedCapturesAreCountedApart(t *testing.T) {
+	host := &tally{results: new(Results)}
+	for _, kind := range []OrderKind{SaleOrder, HoldOrder, CaptureOrder, ReleaseOrder} {
+		p := purchase{Order: Order{Retail: Retail{Kind: kind}}, sends: []*send{{state: sendAccepted}}}
+		p.judge(sendDropped, time.Second, host, func(*send) bool { return true })
+	}
+	if s := host.results.within(Span{Until: time.Second}, nil, nil); s.DroppedSends != 4 || s.DroppedCaptures != 2 {
+		t.Errorf("got %d, and %d of holds", s.DroppedSends, s.DroppedCaptures)
+	}
+}

@@ -41,13 +41,15 @@ func (t *tally) retried(lags []time.Duration) {
 }
 
 // verdict counts the wait for the verdict on a send, in the second of its acceptance.
-func (t *tally) verdict(s *send, wait Millis) {
+func (t *tally) verdict(p *purchase, s *send, wait Millis) {
 	t.update(func(r *Results) {
 		r.Verdict.Add(wait)
 		second := r.second(s.since)
 		second.SlowestVerdict = max(second.SlowestVerdict, wait)
 		if s.state == sendDropped {
-			second.DroppedSends++
+			if second.DroppedSends++; p.mayOvertake() {
+				second.DroppedCaptures++
+			}
 		}
 	})
 }

@@ -68,7 +68,7 @@ func (l *Load) tap(ctx context.Context, p *purchase, home chain.Validator) {
 		}
 		l.tally.update(func(r *Results) { r.Taps[presence].Add(wait) })
 	})
-	lanes := l.wallets[home].nodes
+	lanes := l.walletNodes(home)
 	wallet, err := pair.wallet.get(ctx, l.clientConfig(lanes[:min(len(lanes), mostTapNodes)]))
 	if err == nil {
 		_, err = wallet.PurchaseFor(ctx, l.requestOf(&p.Order), l.address(p.Payer))

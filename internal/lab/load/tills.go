@@ -35,12 +35,18 @@ type tillGroup struct {
 	idle chan *client.Client
 }
 
+// connectTills puts the tills at the sliced nodes, or without any at the full ones.
 func (l *Load) connectTills(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(4 * runtime.GOMAXPROCS(0)) // Each mostly waits for its node.
-	for _, s := range l.shops {
+	shops := l.shops
+	if len(l.config.Sliced) > 0 {
+		shops = l.sliced.shops
+	}
+	l.tills = map[*shop]tillGroup{}
+	for _, s := range shops {
 		tills := tillGroup{nodes: s.tillNodes(), idle: make(chan *client.Client, l.config.Tills)}
-		l.tills = append(l.tills, tills)
+		l.tills[s] = tills
 		for number := l.config.Part; number < l.config.Tills; number += l.config.Parts {
 			group.Go(func() error {
 				till, err := client.Connect(ctx, l.tillConfig(tills.nodes, number))
@@ -93,8 +99,12 @@ func (l *Load) runTills(ctx context.Context) {
 	if l.config.Tills == 0 {
 		return
 	}
-	sales := float64(l.config.Tills*max(len(l.config.Readers), len(l.tills))) * l.config.Schedule.Duration.Seconds() / saleInterval.Seconds()
-	every := uint64(max(math.Round(float64(l.survey.rows)/sales), 1))
+	nodes, rows := max(len(l.config.Readers), len(l.tills)), l.survey.rows
+	if len(l.config.Sliced) > 0 {
+		nodes, rows = len(l.config.Sliced), l.sliced.rows/len(l.sites.ClientSites())
+	}
+	sales := float64(l.config.Tills*nodes) * l.config.Schedule.Duration.Seconds() / saleInterval.Seconds()
+	every := uint64(max(math.Round(float64(rows)/sales), 1))
 	var selling sync.WaitGroup
 	defer selling.Wait()
 	for row := range l.config.Schedule.Rows {
@@ -104,8 +114,11 @@ func (l *Load) runTills(ctx context.Context) {
 		if !wait.For(ctx, row.At-scanTime-l.now()) {
 			return
 		}
-		if shop, ours := l.shopOf(&row.Order); ours && len(l.tills[shop].idle) > 0 {
-			tills := &l.tills[shop]
+		shop, ours := l.shopOf(&row.Order)
+		if !ours {
+			continue
+		}
+		if tills := l.tills[l.shopFor(&row.Order, shop)]; len(tills.idle) > 0 {
 			till, order := <-tills.idle, row.Order
 			l.sending.Add(1)
 			selling.Go(func() {

@@ -34,7 +34,7 @@ func (l *Load) inquire(p *purchase, now, expiry time.Duration) func() {
 		return nil
 	}
 	question := api.PaymentParams{ID: p.id, LastSlot: lastSlot, Wait: chain.Final, TimeoutMS: int(retry.FinalityHold.Milliseconds())}
-	source, whileStale := l.whomToAsk(p)
+	source, whileStale := l.whomToAsk(p, now)
 	question.WhileStale = whileStale
 	if source == nil {
 		return nil
@@ -59,14 +59,15 @@ func (l *Load) inquire(p *purchase, now, expiry time.Duration) func() {
 
 // whomToAsk returns the node for a question about a purchase, or nil if none has room.
 //
-// A site's own node keeps the questions although it is late, if it advances and the shop has found none that is much further.
+// A shipped wallet follows [retry.Nearby]. The other questions are the load's own, and should not disturb what it measures.
+// So a site's own node keeps those although it is late, if it advances and the shop has found none that is much further.
 // It may be too starved even to advance, so a shop that is behind has few questions open at any far node.
 // The site's link is then full. Answers from afar would take it from that node's stream, and the node would stay stale for good.
-func (l *Load) whomToAsk(p *purchase) (_ *node, whileStale bool) {
-	if p.shop.dependsOnLateHome() {
+func (l *Load) whomToAsk(p *purchase, now time.Duration) (_ *node, whileStale bool) {
+	if w := p.pursuit; w != nil && w.staysNearby(p.shop.home, now) || w == nil && p.shop.dependsOnLateHome() {
 		return choose([][]*node{{p.shop.home}}, (*node).hasRoom), true
 	}
-	behind := p.shop.behind()
+	behind := p.pursuit == nil && p.shop.behind()
 	hasRoom := func(n *node) bool {
 		return n.hasRoom() && !(behind && n.elsewhere && n.questions.Load() >= mostFarQuestions)
 	}

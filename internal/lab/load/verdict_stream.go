@@ -54,7 +54,7 @@ func (v *verdictStream) follow(ctx context.Context, validator *node) {
 	v.unsettled = nil
 	following.run(func(ctx context.Context) {
 		defer following.cancel()
-		v.shop.load.newSubscriber(api.SubscribeParams{Share: &v.shop.share, FromSeq: from + 1}, v.handle).visit(ctx, validator)
+		v.shop.load.newSubscriber(v.shop.receipts(from+1), v.handle).visit(ctx, validator)
 	})
 	for wait.For(following.ctx, retryInterval) && validator.usable() && (v.shop.passed.Load() == from || v.shop.behind()) {
 	}

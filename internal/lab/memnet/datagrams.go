@@ -45,12 +45,12 @@ func (s *socket) Write(_ int, address netip.AddrPort, data []byte) {
 	}
 }
 
-func (s *socket) Serve(handle func([]byte, netip.AddrPort)) {
+func (s *socket) Serve(handle datagram.Handler) {
 	for {
 		select {
 		case p := <-s.arrived:
 			time.Sleep(time.Until(p.due))
-			handle(p.data, p.from)
+			handle(p.data, p.from, 0)
 		case <-s.closed:
 			return
 		}

@@ -83,7 +83,7 @@ func TestPacketsArriveInOrderAfterTheLatency(t *testing.T) {
 		sender.Write(0, to, []byte("two"))
 		time.AfterFunc(time.Second, receiver.Close)
 		got := ""
-		receiver.Serve(func(data []byte, source netip.AddrPort) {
+		receiver.Serve(func(data []byte, source netip.AddrPort, _ time.Duration) {
 			if got += string(data) + " "; source != from || time.Since(sent) != Latency {
 				t.Errorf("%q came from %v after %v", data, source, time.Since(sent))
 			}

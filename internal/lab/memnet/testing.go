@@ -18,6 +18,9 @@ import (
 // A goroutine that is still there then has leaked, and fails the test.
 func Test(t *testing.T, test func(t *testing.T)) {
 	t.Helper()
+	if os.Getenv(RealClock) != "" {
+		t.Skip("it needs the virtual clock, so it runs without " + RealClock)
+	}
 	t.Parallel()
 	now := time.Now().Round(0)
 	synctest.Test(t, func(t *testing.T) {
@@ -33,7 +36,8 @@ func Run(t *testing.T, name string, test func(t *testing.T)) {
 	t.Run(name, func(t *testing.T) { Test(t, test) })
 }
 
-// RealClock names the environment variable that moves the tests under TestOnEitherClock to the real clock. scripts/test sets it.
+// RealClock names the environment variable that moves the tests under TestOnEitherClock to the real clock,
+// and leaves out those under Test. scripts/test sets it for a second run of the index's tests.
 const RealClock = "KESTREL_TEST_REAL_CLOCK"
 
 // TestOnEitherClock is Test with a new network. If RealClock is set, it runs the test on the real clock instead, and

@@ -21,7 +21,11 @@ const (
 // the time that the map says, and share any squeezed link with the nodes' own traffic.
 // The client's end does all of that, so the node needs to know nothing of it.
 func (c *Control) ClientDialer(inner transport.DialFunc, clientSite, nodeSite int) transport.DialFunc {
-	there, back := c.table.path(clientSite, nodeSite), c.table.path(nodeSite, clientSite)
+	return c.table.path(clientSite, nodeSite).dialer(inner)
+}
+
+func (p path) dialer(inner transport.DialFunc) transport.DialFunc {
+	there, back := p, p.reverse()
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
 		if !wait.For(ctx, there.delay()+back.delay()) { // TCP's handshake
 			return nil, ctx.Err()

@@ -53,7 +53,7 @@ func (e *emulated) WriteSegments(peer int, to netip.AddrPort, packets []byte, si
 	datagram.WriteSegments(e.Socket, peer, to, e.buffer, dueSize+size)
 }
 
-func (e *emulated) Serve(handle func([]byte, netip.AddrPort)) {
+func (e *emulated) Serve(handle datagram.Handler) {
 	closed := make(chan struct{})
 	go func() {
 		defer close(closed)
@@ -63,7 +63,7 @@ func (e *emulated) Serve(handle func([]byte, netip.AddrPort)) {
 		select {
 		case <-e.timer.C:
 			for packet := e.takeDue(); packet != nil; packet = e.takeDue() {
-				handle(packet.buffer[:packet.size], packet.from)
+				handle(packet.buffer[:packet.size], packet.from, max(time.Since(time.Unix(0, packet.due)), 0))
 				sparePackets.Put(packet)
 			}
 		case <-closed:
@@ -72,7 +72,7 @@ func (e *emulated) Serve(handle func([]byte, netip.AddrPort)) {
 	}
 }
 
-func (e *emulated) hold(stamped []byte, from netip.AddrPort) {
+func (e *emulated) hold(stamped []byte, from netip.AddrPort, unread time.Duration) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if len(stamped) < dueSize || len(stamped) > dueSize+datagram.MaxPacket || len(e.held) == maxHeld {
@@ -80,6 +80,7 @@ func (e *emulated) hold(stamped []byte, from netip.AddrPort) {
 	}
 	packet := sparePackets.Get().(*heldPacket)
 	packet.due, packet.order, packet.from = int64(binary.BigEndian.Uint64(stamped)), e.count, from
+	packet.due = max(packet.due, time.Now().Add(-unread).UnixNano()) // if it really took longer
 	packet.size = copy(packet.buffer[:], stamped[dueSize:])
 	e.count++
 	if heap.Push(&e.held, packet); e.held[0] == packet {

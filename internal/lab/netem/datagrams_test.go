@@ -21,7 +21,7 @@ func TestAnEmulatedSocketDelaysAndDropsEachPacket(t *testing.T) {
 	})
 	t.Cleanup(socket.Close)
 	arrivals := make(chan string, 100)
-	go socket.Serve(func(data []byte, _ netip.AddrPort) { arrivals <- string(data) })
+	go socket.Serve(func(data []byte, _ netip.AddrPort, _ time.Duration) { arrivals <- string(data) })
 	for _, packet := range []string{"slow", "lost", "fast"} {
 		socket.Write(0, address, []byte(packet))
 	}

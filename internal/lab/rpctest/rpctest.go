@@ -39,11 +39,12 @@ type Cluster struct {
 	Ahead time.Duration
 	// Access applies to the nodes that are added from now on.
 	Access rpc.Access
-	// SubBlocks, Kept, Shed and Checked do too, as in rpc.Config.
+	// SubBlocks, Kept, Shed, Checked and Forwards do too, as in rpc.Config.
 	SubBlocks func(context.Context, api.BlockParams) (api.Block, error)
 	Shed      func(*chain.Payment) *api.Error
 	Kept      func(ctx context.Context, seq uint64, base *chain.Header) (*chain.Ancestor, *api.Error)
 	Checked   func() bool
+	Forwards  bool
 	// WrapSlices does too, as in daemon.Settings.
 	WrapSlices func(slicefeed.Source) slicefeed.Source
 
@@ -115,7 +116,7 @@ func (c *Cluster) Serve(prepared *chaintest.Node, limits rpc.Limits) *Node {
 		Stop:   func() { cancel(); <-stopped },
 		health: rpc.Health{CaughtUp: true, Lane: chain.Validator(len(c.Nodes) % Lanes)},
 	}
-	config := rpc.Config{Role: api.RoleReader, Genesis: c.Genesis, Replica: n.Reader, Node: n, Limits: limits, Access: c.Access, SubBlocks: c.SubBlocks, Kept: c.Kept, Shed: c.Shed, Checked: c.Checked, Now: time.Now}
+	config := rpc.Config{Role: api.RoleReader, Genesis: c.Genesis, Replica: n.Reader, Node: n, Limits: limits, Access: c.Access, SubBlocks: c.SubBlocks, Kept: c.Kept, Shed: c.Shed, Checked: c.Checked, Forwards: c.Forwards, Now: time.Now}
 	config.Slices = n.sliceFeed()
 	config.Voter = func() api.LogEnd {
 		return api.LogEnd{Keys: []chain.PublicKey{n.Network().Key(n.Health().Lane)}}

@@ -19,8 +19,11 @@ type Scenario struct {
 	Validators int `json:"validators"`
 	Readers    int `json:"readers"`
 	// Sliced is how many sliced nodes serve the shops.
-	Sliced   int `json:"sliced,omitempty"`
-	Accounts int `json:"accounts"`
+	Sliced int `json:"sliced,omitempty"`
+	// Hubs take the sites in turn, and become the parents of their sites' sliced nodes. With HubMbit, each has one parent, beyond a link of that size.
+	Hubs     int     `json:"hubs,omitempty"`
+	HubMbit  float64 `json:"hub_mbit,omitempty"`
+	Accounts int     `json:"accounts"`
 	// LaterAccounts were opened after the genesis. Their indexes follow those of Accounts.
 	LaterAccounts int `json:"later_accounts,omitempty"`
 	// P256Percent of the accounts sign with P-256, as passkeys and phones' secure chips do.
@@ -102,7 +105,7 @@ func Read(path string, defaults Scenario) (Scenario, error) {
 
 // Parse is like Read for a scenario in JSON.
 func Parse(text []byte, defaults Scenario) (Scenario, error) {
-	s := Scenario{Validators: defaults.Validators, Readers: defaults.Readers, Accounts: defaults.Accounts, LaterAccounts: defaults.LaterAccounts, Balance: defaults.Balance, Map: defaults.Map, Mix: defaults.Mix}
+	s := Scenario{Validators: defaults.Validators, Readers: defaults.Readers, Sliced: defaults.Sliced, Accounts: defaults.Accounts, LaterAccounts: defaults.LaterAccounts, Balance: defaults.Balance, Map: defaults.Map, Mix: defaults.Mix}
 	s.P256Percent, s.AccountUsage, s.AnchorSync = defaults.P256Percent, defaults.AccountUsage, defaults.AnchorSync
 	if err := json.Unmarshal(text, &s); err != nil {
 		return s, err

@@ -55,7 +55,7 @@ type clients struct {
 type gateway interface {
 	// submit reports false if there is no connection. Otherwise reply gets the answer, if one comes.
 	submit(p *purchase, reply func(lastSlot chain.Slot, refusal *api.Error)) bool
-	backedUp() bool
+	backedUp(repeat bool) bool
 	// health fills in what the wallet knows of the node, for a send that left at a time.
 	health(send *retry.Send, sentAt time.Duration)
 }
@@ -85,6 +85,10 @@ type purchase struct {
 	sendAt  time.Duration
 	// lastSlot is that of the awaited send's acceptance, or 0.
 	lastSlot chain.Slot
+
+	// askingNearby says that its wallet asks its shop's read node, and not the far validator that has taken the send.
+	askingNearby bool
+	nearby       retry.Nearby
 
 	// executedIn is the latest partial block that is known to hold it, if any.
 	executedIn *partial
@@ -204,7 +208,7 @@ func (p *purchase) send() {
 	if p.awaited != 0 || p.paidIn != nil || w.now < p.sendAt || w.now >= p.Expires {
 		return
 	}
-	for p.wallet.gateways[p.Node].backedUp() {
+	for p.wallet.gateways[p.Node].backedUp(p.Failures > 0) {
 		if pause := p.NoRoom(retry.BackedUp, w.now, w.Float64()); pause > 0 {
 			p.sendAfter(pause)
 			return
@@ -212,7 +216,7 @@ func (p *purchase) send() {
 	}
 	p.sends++
 	number, node, sentAt := p.sends, p.Node, w.now
-	p.awaited, p.sentAt, p.lastSlot = number, w.now, 0
+	p.awaited, p.sentAt, p.lastSlot, p.askingNearby = number, w.now, 0, false
 	connected := p.wallet.gateways[p.Node].submit(p, func(lastSlot chain.Slot, refusal *api.Error) {
 		switch {
 		case p.awaited != number:
@@ -257,7 +261,7 @@ func (p *purchase) review() bool {
 	if p.paidIn != nil || w.now >= p.Expires {
 		return false
 	}
-	if p.awaited != 0 {
+	if p.awaited != 0 && !(p.askingNearby && p.nearby.CatchesUp()) {
 		send := retry.Send{Waited: w.now - p.sentAt, Accepted: p.lastSlot != 0, Lost: p.lastSlot != 0 && p.shop.finalSlot >= p.lastSlot}
 		p.wallet.gateways[p.Node].health(&send, p.sentAt)
 		if failed, hedge := p.Review(send, w.now); failed {
@@ -323,7 +327,7 @@ func (l *line) submit(p *purchase, reply func(chain.Slot, *api.Error)) bool {
 		return false
 	}
 	p.note("sent to " + v.name)
-	number := l.backlog.Sent(w.now)
+	number, awaited := l.backlog.Sent(w.now), p.awaited
 	conn.send(l.from, sendBytes, func() {
 		owner, payment, arrived := v.process, p.payment(v.index), w.now
 		owner.submit(payment, func(acceptance api.Acceptance, refusal *api.Error) {
@@ -338,8 +342,8 @@ func (l *line) submit(p *purchase, reply func(chain.Slot, *api.Error)) bool {
 			}
 			slow := refusal == nil && owner.view.Slow
 			conn.send(l.to.host, p.sizeOfAnswer(l.to), func() {
-				if refusal == nil && p.fetchesProof() {
-					l.fetchProof()
+				if refusal == nil && awaited == p.awaited && l.from.site == p.wallet.site {
+					p.awaitReceipt(l)
 				}
 				if node := slices.Index(p.wallet.gateways, gateway(l)); slow && node >= 0 { // The schedule's repeats go from another site.
 					p.wallet.advisor.Slow(node, w.now)
@@ -354,8 +358,8 @@ func (l *line) submit(p *purchase, reply func(chain.Slot, *api.Error)) bool {
 	return true
 }
 
-func (l *line) backedUp() bool {
-	return l.conn.isOpen() && l.backlog.Room(0, l.from.w.now) == retry.BackedUp
+func (l *line) backedUp(repeat bool) bool {
+	return l.conn.isOpen() && l.backlog.Room(0, repeat, l.from.w.now) == retry.BackedUp
 }
 
 // health has the wallet know at once that its node is stale, as the Go client does from the question that it keeps open.

@@ -30,7 +30,7 @@ func (n *recordedNode) submit(p *purchase, reply func(chain.Slot, *api.Error)) b
 	return true
 }
 
-func (n *recordedNode) backedUp() bool { return false }
+func (n *recordedNode) backedUp(bool) bool { return false }
 
 func (n *recordedNode) health(send *retry.Send, sentAt time.Duration) {
 	send.Stale, send.Silent = n.allStale, n.heardAt < sentAt

@@ -93,7 +93,12 @@ func (w *world) openingLedger() *reference.Ledger {
 		_, found := w.genesis.Opening.Find(address)
 		return !found
 	})
-	address := func(a reference.Account) chain.Address { return w.addresses[a] }
+	address := func(a reference.Account) chain.Address {
+		if a == allAccounts {
+			return chain.Address{} // Whoever leaves a home names that.
+		}
+		return w.addresses[a]
+	}
 	l := reference.New(number, address, len(opening), w.genesis.Network.OpeningGovernance())
 	for _, address := range opening {
 		l.Credit(number(address), openingBalance)

@@ -207,7 +207,7 @@ func (s *shop) look() {
 		for _, node := range s.lookout.Look(w.now) {
 			l := s.lines[node]
 			l.call(func() func() {
-				asOf := api.AsOf{Position: chain.Position{Seq: l.to.head.Seq}, Stale: !l.to.current(), Slow: l.to.slow()}
+				asOf := l.to.asOf()
 				return func() {
 					if s.visit == visit && s.lookout.Prefers(node, asOf, w.now) {
 						s.moveTo(node)

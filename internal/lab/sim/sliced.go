@@ -21,12 +21,12 @@ const slicedEvery = 4
 // SlicedRollback is the moment at which a sliced node's shop hears of a revocation.
 const SlicedRollback Moment = "rollback told at a sliced node"
 
-// A slicedNode has a real replica of one account's slice, which two parents feed at once. It crashes and prunes, and a shop follows its feed.
+// A slicedNode has a real replica of one slice, which two parents feed at once. It crashes and prunes, and a shop follows its feed.
 // It only reads the other nodes and has dice of its own, so a seed tells the same story with it and without.
 type slicedNode struct {
 	w *world
 	dice
-	account chain.Address
+	slice   slicing.ID
 	disk    store.Memory
 	store   *store.Store
 	replica *replica.SlicedWriter
@@ -73,7 +73,7 @@ func (n *slicedNode) restart() {
 	n.disk.Crash(n.IntN(n.disk.Unsynced() + 1))
 	n.store, n.parents = store.New(&n.disk), [2]slicedFeed{}
 	var err error
-	n.replica, err = replica.OpenSliced(n.w.genesis, n.store, slicing.Set{slicing.ByAddress(n.account)}, replica.Options{Retain: uint64(4 * time.Second / chain.SlotDuration)})
+	n.replica, err = replica.OpenSliced(n.w.genesis, n.store, slicing.Set{n.slice}, replica.Options{Retain: uint64(4 * time.Second / chain.SlotDuration)})
 	n.survives(err)
 }
 
@@ -165,11 +165,31 @@ func (n *slicedNode) begin(f *slicedFeed, full *slicefeed.Full) error {
 	return err
 }
 
+// membersAfter returns the accounts that the model has in the slice.
+func (n *slicedNode) membersAfter(p *partial) []chain.Address {
+	return slices.DeleteFunc(slices.Clone(n.w.addresses), func(account chain.Address) bool {
+		return slicing.ByAddress(account) != n.slice && (!n.slice.IsHome() || slicing.Home(p.ledger.HomeOf(account)) != n.slice)
+	})
+}
+
+// covers reports whether the node claims just the model's members for a partial block that it shows.
+func (n *slicedNode) covers(p *partial) bool {
+	members := n.membersAfter(p.parent)
+	n.w.reachIf(Crossing, !slices.Equal(members, n.membersAfter(p)))
+	return !slices.ContainsFunc(n.w.addresses, func(account chain.Address) bool {
+		_, lacking := n.replica.Coverage([]chain.Address{account})(p.Seq)
+		return lacking == slices.Contains(members, account)
+	})
+}
+
 // checkWhole requires every receipt that a full node would show the shop, in its place.
 func (n *slicedNode) checkWhole(own, whole *chain.Frame) {
+	members := n.membersAfter(n.w.record.find(whole.Header.Hash).parent)
 	for place := range whole.Receipts {
 		r := &whole.Receipts[place]
-		if !r.HasLeg(func(leg chain.Posting) bool { return leg.From == n.account || leg.To == n.account }) {
+		if !r.HasLeg(func(leg chain.Posting) bool {
+			return slices.Contains(members, leg.From) || slices.Contains(members, leg.To)
+		}) {
 			continue
 		}
 		if i := slices.Index(own.Places, uint32(place)); i < 0 || own.Receipts[i].Leaf() != r.Leaf() {
@@ -189,7 +209,7 @@ func (n *slicedNode) serveShop() {
 		var good bool
 		switch step.Type {
 		case api.EventPartial:
-			good, n.shopHas = p.parent == n.shopHas && n.finds(step.Frame), p
+			good, n.shopHas = p.parent == n.shopHas && n.finds(step.Frame) && n.covers(p), p
 		case api.EventRevoked:
 			good, n.shopHas = p != n.shopHas && n.shopHas.extends(p) && p.Seq >= n.shop.Locked(), p
 			w.reached[SlicedRollback]++

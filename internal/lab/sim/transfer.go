@@ -27,7 +27,7 @@ func (ws *wallets) transfer() {
 		return
 	}
 	payer := w.IntN(ethereumAccounts)
-	nonce := adviser.core.NextNonce(w.addresses[accountCount+payer]) + pick[uint64](w.dice, 0, 0, 0, 0, 1)
+	nonce := adviser.core.Lane().NextNonce(w.addresses[accountCount+payer]) + pick[uint64](w.dice, 0, 0, 0, 0, 1)
 	for i := range pick[uint64](w.dice, 1, 1, 3) {
 		if w.chance(0.2) {
 			lane = chain.Validator(w.IntN(w.size))
@@ -51,7 +51,8 @@ func (ws *wallets) signTransfer(key *ecdsa.PrivateKey, nonce uint64, lane chain.
 }
 
 // outOfTurn reports whether a refusal is about a transfer's nonce or its payer's balance, which these wallets only guess.
+// A lane that trails the chain says "behind" in place of the others, and of nothing else.
 func outOfTurn(payment *chain.Payment, refusal *api.Error) bool {
 	return payment.Transfer != nil &&
-		slices.Contains([]api.Code{api.CodeNonceTooLow, api.CodeNonceTooHigh, api.CodeUnsettled, api.CodeInsufficientFunds}, refusal.Code)
+		slices.Contains([]api.Code{api.CodeNonceTooLow, api.CodeNonceTooHigh, api.CodeUnsettled, api.CodeInsufficientFunds, api.CodeBehind}, refusal.Code)
 }

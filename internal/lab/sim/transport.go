@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"time"
 
 	"kestrel/chain"
@@ -24,6 +25,7 @@ type transport struct {
 	paths [][]*path
 	// pooledLoss is, by sender, the loss that all its paths share.
 	pooledLoss []float64
+	pools      []datagram.Pool
 	// recentBytes counts the messages of each class, for the transcript.
 	recentBytes [wire.Bulk + 1]int
 }
@@ -52,7 +54,7 @@ type path struct {
 // newTransport gives each validator the host of its own index.
 func newTransport(w *world) *transport {
 	s := w.scenario
-	t := &transport{wires: newWires(w, s.places), pooledLoss: make([]float64, w.size)}
+	t := &transport{wires: newWires(w, s.places), pooledLoss: make([]float64, w.size), pools: make([]datagram.Pool, w.size)}
 	for v := range w.size {
 		t.addHost(s.places.ValidatorSite(v)).loss = s.loss
 		t.paths = append(t.paths, make([]*path, w.size))
@@ -93,7 +95,7 @@ func (t *transport) clock() time.Time { return time.Time{}.Add(t.w.now) }
 // boot is for a validator's new process, which has measured nothing yet.
 func (t *transport) boot(v chain.Validator) {
 	t.hosts[v].boot()
-	t.pooledLoss[v] = 0
+	t.pooledLoss[v], t.pools[v] = 0, datagram.Pool{}
 	for _, p := range t.paths[v] {
 		if p != nil {
 			p.meter, p.held, p.keyed = datagram.Meter{}, nil, false
@@ -106,12 +108,11 @@ func (t *transport) review(v chain.Validator) {
 	if h := t.hosts[v]; h.life == 0 || h.paused() {
 		return
 	}
-	var pool datagram.LossPool
 	for _, p := range t.paths[v] {
 		if p == nil || !p.keyed {
 			continue
 		}
-		if p.meter.Review(t.clock(), &pool) {
+		if p.meter.Review(t.clock(), &t.pools[v]) {
 			p.probe()
 		}
 		silent := !p.live.isOpen() && p.status().State == datagram.Silent
@@ -120,7 +121,7 @@ func (t *transport) review(v chain.Validator) {
 		}
 		p.silent = silent
 	}
-	t.pooledLoss[v] = pool.Loss()
+	t.pooledLoss[v] = t.pools[v].Finish()
 }
 
 // carry calls deliver when the message has arrived whole. It may be lost, or arrive twice.
@@ -214,12 +215,13 @@ func (p *path) sendDatagrams(message *datagram.Message) {
 		}
 		packet := &packets[i]
 		var arrive func()
+		var arrivedAt time.Duration
 		arrive = func() {
-			switch {
+			switch arrivedAt = cmp.Or(arrivedAt, t.w.now); {
 			case to.paused(): // it waits in the socket
 				to.do(arrive)
 			case p.keyed && to.life != 0:
-				if p.session == session && p.back.meter.Arrived(t.clock(), packet) {
+				if p.session == session && p.back.meter.Arrived(t.clock(), t.w.now-arrivedAt, packet) {
 					p.back.sendDatagrams(nil)
 				}
 				if a, ok := packet.Message.Context.(*assembly); ok {

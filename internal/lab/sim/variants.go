@@ -27,6 +27,7 @@ func variantOf(weather Weather) (v variant, ok bool) {
 		stormyAnchors:      {anchoredStorms, plan.withAnchors},
 		stormySomeAnchors:  {anchoredStorms, plan.withSomeAnchors},
 		stormyRefunds:      {[]Weather{stormyRetail}, plan.withRefunds},
+		stormyHomes:        {[]Weather{stormy, stormyRetail, stormyChanges}, plan.withHomes},
 		stormyUnits:        {[]Weather{stormyRetail, stormyRetail, stormyKeys, stormyRequests}, plan.withUnits},
 	}[weather]
 	return v, ok

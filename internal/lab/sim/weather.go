@@ -120,7 +120,7 @@ var (
 	lightWeathers = []Weather{
 		fair, oneCrash, stormy, fairChanges, stormyChanges, stormyCheckedChanges, stormyHastyChanges, stormyBackups, stormyEpochEnds, stormyGrowth, stormyFirstStart, stormyStalls, stormyMoney, stormyFreezes, stormyRetail, stormyKeys, stormyRequests, stormyForgers, fortyForgers,
 		stormyMoves, stormyMovedMajority, stormyOldEpochs, stormyFounders, stormyEnds, stormyForks, stormySeals, stormyTwins, fortyTwins,
-		stormyGrowthClocks, stormyTwinsLosses, stormyOldRecords, stormyUnits, stormyAnchors, stormySomeAnchors, stormyRefunds,
+		stormyGrowthClocks, stormyTwinsLosses, stormyOldRecords, stormyUnits, stormyAnchors, stormySomeAnchors, stormyRefunds, stormyHomes,
 	}
 	// loadedWeathers are those that a seed may choose.
 	loadedWeathers = []Weather{lossyLinks, relayedLane, checkOverload, diskOverload, uplinkOverload, hotLane}

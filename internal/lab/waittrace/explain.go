@@ -45,19 +45,32 @@ func (p *path) total() (sum time.Duration) {
 	return sum
 }
 
+// A route is a path with the node that answers for each step: the lane's owner, the proposer, the shop's validator or its read node.
+type route struct {
+	path
+	nodes [len(stepNames)]string
+}
+
 // A Report says where the sampled purchases waited.
 type Report struct {
 	// Traced are the samples in the figures. Untraced have no note from their proposer, or no acceptance.
 	Traced   int    `json:"traced"`
 	Untraced int    `json:"untraced"`
 	Steps    []Step `json:"steps"`
+	// Late counts the traced samples that took over 300 ms, and Delays has their commonest causes.
+	Late   int     `json:"late"`
+	Delays []Delay `json:"delays,omitempty"`
+	// Phases follow the samples' partial blocks to all the nodes, and not only to their shops'.
+	Phases []Phase `json:"phases,omitempty"`
 }
 
 // A Step has the mean wait of all the traced purchases, and that of the 1% which were slowest from end to end.
+// Alone is the step's own median and 99th percentile, which do not add up.
 type Step struct {
 	Name    string  `json:"name"`
 	Mean    float64 `json:"mean_ms"`
 	Slowest float64 `json:"slowest_1_percent_ms"`
+	Alone   Spread  `json:"alone_ms"`
 }
 
 // Explain reads the nodes' files in some folders, and follows each sample through them. Without samples there is no report.
@@ -79,38 +92,46 @@ func Explain(start time.Time, samples []Sample, folders ...string) (*Report, err
 			}
 		}
 	}
-	var paths []path
+	var paths []route
 	for i := range samples {
 		if p, traced := n.follow(&samples[i]); traced {
 			paths = append(paths, p)
 		}
 	}
 	report := &Report{Traced: len(paths), Untraced: len(samples) - len(paths)}
-	slices.SortFunc(paths, func(a, b path) int { return cmp.Compare(b.total(), a.total()) })
+	slices.SortFunc(paths, func(a, b route) int { return cmp.Compare(b.total(), a.total()) })
 	for step := 0; len(paths) > 0 && step < len(stepNames); step++ {
-		report.Steps = append(report.Steps, Step{stepNames[step], mean(paths, step), mean(paths[:(len(paths)+99)/100], step)})
+		waits := make([]time.Duration, len(paths))
+		for i := range paths {
+			waits[i] = paths[i].path[step]
+		}
+		report.Steps = append(report.Steps, Step{stepNames[step], mean(paths, step), mean(paths[:(len(paths)+99)/100], step), spreadOf(waits)})
 	}
+	report.Late, report.Delays = delays(paths, report.Steps)
+	report.Phases = phases(n.beats())
 	return report, nil
 }
 
-func mean(paths []path, step int) float64 {
+func mean(paths []route, step int) float64 {
 	var sum time.Duration
 	for i := range paths {
-		sum += paths[i][step]
+		sum += paths[i].path[step]
 	}
 	return math.Round(sum.Seconds()*1e4/float64(len(paths))) / 10
 }
 
 func (r *Report) String() string {
 	var text strings.Builder
-	fmt.Fprintf(&text, "where %d sampled purchases waited for 'paid', in ms; %d more could not be traced\n%-30s%8s%12s\n", r.Traced, r.Untraced, "", "mean", "slowest 1%")
-	all := Step{Name: "all"}
+	fmt.Fprintf(&text, "where %d sampled purchases waited for 'paid', in ms; %d more could not be traced\n%-30s%8s%12s%20s\n",
+		r.Traced, r.Untraced, "", "mean", "slowest 1%", "its median; p99")
+	var all Step
 	for _, s := range r.Steps {
 		all.Mean, all.Slowest = all.Mean+s.Mean, all.Slowest+s.Slowest
+		fmt.Fprintf(&text, "%-30s%8.1f%12.1f%20s\n", s.Name, s.Mean, s.Slowest, s.Alone)
 	}
-	for _, s := range append(slices.Clip(r.Steps), all) {
-		fmt.Fprintf(&text, "%-30s%8.1f%12.1f\n", s.Name, s.Mean, s.Slowest)
-	}
+	fmt.Fprintf(&text, "%-30s%8.1f%12.1f\n", "all", all.Mean, all.Slowest)
+	r.writeDelays(&text)
+	r.writePhases(&text)
 	return text.String()
 }
 
@@ -168,7 +189,7 @@ func (n *notes) find(s *Sample, about subject, step monitor.Step, node string) (
 }
 
 // follow divides a sample's wait among the steps. One that it skipped, or that has no note, leaves its time to the next.
-func (n *notes) follow(s *Sample) (p path, traced bool) {
+func (n *notes) follow(s *Sample) (p route, traced bool) {
 	partial := subject{number: s.Seq}
 	proposed, traced := n.find(s, partial, monitor.Proposed, "")
 	if !traced || s.Mark == 0 {
@@ -195,8 +216,10 @@ func (n *notes) follow(s *Sample) (p path, traced bool) {
 		}
 	}
 	for i, at := 0, s.Scheduled; i < len(ends); i++ {
-		p[i] = max(ends[i]-at, 0)
-		at += p[i]
+		p.path[i] = max(ends[i]-at, 0)
+		at += p.path[i]
 	}
+	owner, proposer := netem.Validator(int(s.Lane)), proposed.node
+	p.nodes = [...]string{owner, owner, owner, proposer, proposer, proposer, validator, validator, s.Node, s.Node, s.Node, s.Node}
 	return p, true
 }

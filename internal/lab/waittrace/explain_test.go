@@ -1,8 +1,10 @@
 package waittrace
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -76,6 +78,46 @@ func TestTheSlowestHundredthIsSummedUpApart(t *testing.T) {
 	r := explain(t, append(slices.Repeat([]Sample{usual}, 99), late, lost)...)
 	if r.Traced != 100 || r.Untraced != 1 || r.Steps[0].Mean != 6 || r.Steps[0].Slowest != 501 || r.Steps[1].Slowest != 2 {
 		t.Errorf("got %v", r)
+	}
+}
+
+func TestLatePurchasesAreBlamedOnAStepAndItsNode(t *testing.T) {
+	unsent, unseen, later := usual, usual, usual
+	unsent.Scheduled, unseen.Paid, later.Paid = 500*ms, 1466*ms, 1666*ms
+	r := explain(t, append(slices.Repeat([]Sample{usual}, 97), unsent, unseen, later)...)
+	if want := []Delay{{"to the shop", "r0", 2, 500}, {"until it is sent", "v2", 1, 501}}; r.Late != 3 || !slices.Equal(r.Delays, want) {
+		t.Errorf("got %v", r)
+	}
+}
+
+func TestAStepHasItsOwnPercentiles(t *testing.T) {
+	late := usual
+	late.Scheduled = 500 * ms
+	r := explain(t, append(slices.Repeat([]Sample{usual}, 98), late, late)...)
+	if got, want := r.Steps[0].Alone, (Spread{1, 501}); got != want {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}
+
+func TestPhasesSayWhenHalfMostAndAllOfTheNodesWereDone(t *testing.T) {
+	n := newNotes(start, []Sample{{Seq: 1}, {Seq: 2}, {Seq: 3}})
+	for seq, began := range map[uint64]time.Duration{1: 100, 2: 200, 3: 300} {
+		n.add("v0", at(monitor.Proposed, 0, seq, began, began+5))
+		n.add("v0", at(monitor.Shown, 0, seq, began+900, began+900))
+		for v := time.Duration(1); v <= 10; v++ {
+			arrives, node := began+v*time.Duration(seq), fmt.Sprintf("v%d", v)
+			n.add(node, at(monitor.Followed, 0, seq, arrives, arrives+3))
+			n.add(node, at(monitor.Shown, 0, seq, arrives+2, arrives+2))
+		}
+	}
+	n.add("v4", at(monitor.Proposed, 0, 3, 700, 705))
+	laggards := []Laggard{{"v10", 100}}
+	want := []Phase{
+		{"validators have it", Spread{5, 10}, Spread{9, 18}, Spread{10, 20}, laggards},
+		{"validators show it", Spread{7, 12}, Spread{11, 20}, Spread{12, 22}, laggards},
+	}
+	if got := phases(n.beats()); !reflect.DeepEqual(got, want) {
+		t.Errorf("got %v, want %v", got, want)
 	}
 }
 

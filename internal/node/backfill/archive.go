@@ -30,7 +30,7 @@ const (
 	maxPassing  = 2
 	maxWantSize = 64
 	// maxAnswerSize allows for answerSize and then the largest partial block.
-	maxAnswerSize = 64 << 20
+	maxAnswerSize = chain.MaxPartialBytes + 4*answerSize
 	// transferPatience is how long a request may take, from its first byte to its answer's last.
 	transferPatience = 30 * time.Second
 )

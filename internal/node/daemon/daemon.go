@@ -24,6 +24,7 @@ import (
 	"kestrel/internal/node/parallel"
 	"kestrel/internal/node/relay"
 	"kestrel/internal/node/rpc"
+	"kestrel/internal/node/sendlog"
 	"kestrel/internal/node/slicefeed"
 	"kestrel/internal/state/bucket"
 	"kestrel/internal/state/genesis"
@@ -142,7 +143,7 @@ func blocksIn(d time.Duration) uint64 {
 }
 
 func open(s Settings, options replica.Options, load func(*Daemon) error) (d *Daemon, err error) {
-	d = &Daemon{Shell: Shell{settings: s}}
+	d = &Daemon{Shell: Shell{SendLog: sendlog.New(sendlog.Full, s.Now), settings: s}}
 	if s.Refill != nil {
 		if err := s.Refill(); err != nil {
 			return nil, err

@@ -10,6 +10,7 @@ import (
 
 	"kestrel/internal/limit"
 	"kestrel/internal/node/rpc"
+	"kestrel/internal/node/sendlog"
 	"kestrel/internal/state/replica"
 	"kestrel/internal/state/store"
 )
@@ -18,6 +19,7 @@ import (
 type Shell struct {
 	Store   *store.Store
 	Metrics *prometheus.Registry
+	SendLog *sendlog.Log
 
 	chain    *replica.Chain
 	settings Settings
@@ -26,7 +28,7 @@ type Shell struct {
 
 // NewShell returns the shell of a chain that lies in a store. Close closes that.
 func NewShell(s Settings, in *store.Store, c *replica.Chain) *Shell {
-	d := &Shell{Store: in, settings: s}
+	d := &Shell{Store: in, SendLog: sendlog.New(sendlog.Small, s.Now), settings: s}
 	d.watch(c)
 	return d
 }
@@ -42,7 +44,7 @@ func (d *Shell) watch(c *replica.Chain) {
 func (d *Shell) ServeAPI(ctx context.Context, explain func() []any, c rpc.Config) error {
 	s := &d.settings
 	c.Genesis, c.Log, c.Metrics, c.PrivateMetrics, c.Now = s.Genesis, s.Log, d.Metrics, s.MetricsListener != nil, s.Now
-	c.Limits, c.Access, c.OldestProtocol = d.limits(limit.OpenFiles()), s.Access, s.OldestProtocol
+	c.Limits, c.Access, c.OldestProtocol, c.SendLog, c.Forwards = d.limits(limit.OpenFiles()), s.Access, s.OldestProtocol, d.SendLog, true
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { d.reportForks(ctx); return nil })
 	group.Go(func() error { d.reportEpochs(ctx); return nil })

@@ -8,6 +8,7 @@ import (
 	"runtime/metrics"
 	"time"
 
+	"kestrel/internal/state/hugepages"
 	"kestrel/internal/wait"
 )
 
@@ -45,7 +46,7 @@ func layOut(size uint64) {
 	pieces := make([][]byte, size/pieceSize)
 	for i := range pieces {
 		pieces[i] = make([]byte, pieceSize)
-		preferHugePages(pieces[i])
+		hugepages.Prefer(pieces[i])
 	}
 	clear(pieces)
 	runtime.GC()

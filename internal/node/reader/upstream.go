@@ -31,8 +31,8 @@ const (
 	// maxTokens allows for a block of the most sub-blocks. Without it, a short
 	// list of empty objects would decode into gigabytes of structures.
 	maxTokens = 1 << 16
-	// maxAnswerSize holds the sub-blocks of a block of about 200,000 payments.
-	maxAnswerSize = 64 << 20
+	// maxAnswerSize holds the sub-blocks of the largest partial block, or of a block of about 400,000 payments.
+	maxAnswerSize = 2*chain.MaxPartialBytes + 4<<20
 	// maxPathSize is for the answer with a path, of which more are asked for at once.
 	maxPathSize = 4 << 20
 )
@@ -90,11 +90,14 @@ func (n *node) subBlocks(ctx context.Context, params api.BlockParams) (api.Block
 		return block, err
 	}
 	var theirs api.Block
-	if err := n.ask(ctx, api.MethodBlock, api.BlockParams{Number: block.Number, SubBlocks: true}, &theirs); err != nil {
+	if err := n.ask(ctx, api.MethodBlock, api.BlockParams{Number: block.Number, SubBlocks: true, Part: params.Part}, &theirs); err != nil {
 		return api.Block{}, err
 	}
 	for i := range block.Partials {
 		ours := &block.Partials[i]
+		if !params.Fills(&ours.Header) {
+			continue
+		}
 		if i >= len(theirs.Partials) || !commitsTo(n.replica.Network(), &ours.Header, &theirs.Partials[i]) {
 			return api.Block{}, api.Errorf(api.CodeBehind, "the upstream does not have the sub-blocks of partial block %d", ours.Header.Seq)
 		}

@@ -100,6 +100,11 @@ func TestSubBlocksAndEvidenceComeThroughAReadNode(t *testing.T) {
 		if got, want := block.Partials[0].SubBlocks, []chain.Bytes{whole.SubBlocks[0].Append(nil)}; !reflect.DeepEqual(got, want) {
 			t.Errorf("the sub-blocks are %x, want %x", got, want)
 		}
+		var second api.Block
+		check(t, conn.Call(t.Context(), api.MethodBlock, api.BlockParams{Number: whole.Block, SubBlocks: true, Part: 2}, &second))
+		if len(second.Partials) != 1 || second.Partials[0].SubBlocks != nil {
+			t.Errorf("asked for another part, it gave %+v", second.Partials)
+		}
 		if !reflect.DeepEqual(list.Evidence, []api.Evidence{genuine}) {
 			t.Errorf("the evidence is %+v", list.Evidence)
 		}

@@ -22,9 +22,9 @@ func TestTheProofsOfAllEpochsFitTheirMessagesAndTheQueue(t *testing.T) {
 	}
 	proof.Act = act
 	count, total := 0, 0
-	for _, batch := range inBatches(slices.Repeat(chain.EpochProofs{&proof}, int(chain.MaxEpoch)), maxDownward) {
+	for _, batch := range inBatches(slices.Repeat(chain.EpochProofs{&proof}, int(chain.MaxEpoch)), maxBatch) {
 		size := len((&epochs{batch, proof.Certificate}).encode())
-		if count, total = count+len(batch), total+size; size > maxDownward || total > serverLimits.Queue {
+		if count, total = count+len(batch), total+size; size > maxBatch || total > serverLimits.Queue {
 			t.Errorf("a message takes %d bytes, and all so far %d", size, total)
 		}
 	}
@@ -62,7 +62,7 @@ func TestANewReadNodeFollowsAChainWhoseProofsOutgrowAMessage(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		r := newRig(t, replica.Options{})
 		moves := slices.Repeat([]chain.Edit{{Kind: chain.MoveValidator, Address: strings.Repeat("a", 90) + ":7500"}}, 2*chain.MaxValidators)
-		for size := 0; size < maxDownward*11/10; size += len(r.source.Network().Proof.Append(nil)) {
+		for size := 0; size < maxBatch*11/10; size += len(r.source.Network().Proof.Append(nil)) {
 			r.source.ChangeValidators(moves...)
 		}
 		r.source.Finalize()

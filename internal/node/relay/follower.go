@@ -7,7 +7,6 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,6 +17,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/node/chores"
 	"kestrel/internal/node/monitor"
 	"kestrel/internal/node/rpc"
 	"kestrel/internal/protocol/branch"
@@ -79,6 +79,8 @@ type Follower struct {
 	stream, news chan event
 	decodings    decodings
 	calls        chan func()
+	chores       *chores.Worker
+	choreDone    chan struct{}
 	group        sync.WaitGroup
 	learning     *semaphore.Weighted // is held by the link that is reading proofs of epochs
 	moves        prometheus.Counter
@@ -124,6 +126,7 @@ func NewFollower(config FollowerConfig) *Follower {
 		stream:     make(chan event, streamQueue),
 		news:       make(chan event, newsQueue),
 		calls:      make(chan func()),
+		choreDone:  make(chan struct{}, 1),
 		learning:   semaphore.NewWeighted(1),
 		chooser:    branch.NewChooser(config.Replica),
 		uplinks:    map[tree.Link]*uplink{},
@@ -136,6 +139,13 @@ func NewFollower(config FollowerConfig) *Follower {
 			Name: "kestrel_relay_false_outcomes_total", Help: "Partial blocks ignored because their proposer had signed a false outcome.",
 		}),
 	}
+	f.chores = chores.NewWorker(func() {
+		select {
+		case f.choreDone <- struct{}{}:
+		default:
+		}
+	})
+	f.chores.Hurry(true) // It hashes only for a client or a checkpoint.
 	f.server = newServer(ServerConfig{
 		Genesis: config.Genesis, Replica: config.Replica.Reader, Submit: f.Submit, Allowed: config.Allowed, Trusted: config.Trusted,
 		Net: config.Net, Log: config.Log, Metrics: config.Metrics,
@@ -210,6 +220,7 @@ func (f *Follower) Run(ctx context.Context) error {
 	defer cancel()
 	defer f.config.Store.Commit()
 	f.group.Go(func() { f.watchForStalls(ctx) })
+	f.group.Go(func() { f.chores.Run(ctx) })
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for f.config.Store.Err() == nil {
@@ -220,6 +231,7 @@ func (f *Follower) Run(ctx context.Context) error {
 		case event := <-f.stream:
 			first = func() { f.catchUpOnNews(); f.handle(event) }
 		case first = <-f.calls:
+		case <-f.choreDone:
 		case <-timer.C:
 		case <-ctx.Done():
 			return nil
@@ -330,17 +342,10 @@ func (f *Follower) progress() tree.Progress {
 	return tree.ProgressOf(&r.Head().Header, &r.Locked().Header, &r.Final().Header)
 }
 
-func (f *Follower) idle() bool { return len(f.stream)+len(f.news) == 0 }
-
-// maintain does the replica's deferred work while no event waits, and always a
-// little of it, so that a long backfill cannot pile it up.
+// maintain hands out the replica's deferred work, and commits.
 func (f *Follower) maintain(ctx context.Context) {
 	f.config.Replica.LockBase()
-	for more := true; more; more = f.config.Replica.Work() && f.idle() {
-		if f.idle() {
-			runtime.Gosched() // on one thread, followers and clients must hear first
-		}
-	}
+	f.chores.Assign(f.config.Replica.Chore())
 	// A backlog is committed as it comes, which bounds the batch.
 	if now := f.server.now(); now-f.committed >= commitEvery || !f.current(now) {
 		f.committed = now

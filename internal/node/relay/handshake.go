@@ -49,16 +49,18 @@ const (
 	// subflowSilence outlasts several losses of the same packet, since one stuck subflow does no harm.
 	subflowSilence = 30 * time.Second
 	// maxDownward holds the largest partial block.
-	maxDownward = 256 * chain.ProposedPayments
+	maxDownward = chain.MaxPartialBytes
+	// maxBatch is the most that one message of proofs may have. Followers that run 0.3.0 take no more.
+	maxBatch = 16 << 20
 	// maxUpward holds the evidence of a fork among the most validators, with over a hundred headers.
 	maxUpward = 64 << 10
 )
 
 var (
-	serverLimits   = link.Limits{Message: maxUpward, Queue: 2 * maxDownward, Silence: silence}
+	serverLimits   = link.Limits{Message: maxUpward, Queue: maxDownward + maxBatch, Silence: silence}
 	followerLimits = link.Limits{Message: maxDownward, Queue: 4 << 20, Silence: silence}
 	// A subflow carries pieces of messages down, and only acknowledgements up. The largest message makes at least nine pieces.
-	serverSubflowLimits   = link.Limits{Message: 16, Queue: maxDownward, Silence: subflowSilence}
+	serverSubflowLimits   = link.Limits{Message: 16, Queue: maxDownward / 4, Silence: subflowSilence}
 	followerSubflowLimits = link.Limits{Message: maxDownward / 8, Queue: 1 << 20, Silence: subflowSilence}
 )
 

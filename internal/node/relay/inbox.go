@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -15,7 +16,7 @@ import (
 // An inbox holds so many messages or bytes. Beyond that, the link is not read.
 const (
 	inboxLength = 256
-	inboxBytes  = 2 * maxDownward
+	inboxBytes  = maxDownward
 )
 
 // An inbox holds what a parent has streamed, in order, until the node has time for it. Meanwhile the link is read on, so
@@ -23,6 +24,8 @@ const (
 type inbox struct {
 	parcels chan parcel
 	room    *semaphore.Weighted
+	// receipts counts the parcels that have any.
+	receipts *atomic.Int32
 }
 
 // A parcel is an event's message, or an undecoded partial block.
@@ -41,12 +44,15 @@ type undecoded struct {
 }
 
 func newInbox() inbox {
-	return inbox{parcels: make(chan parcel, inboxLength), room: semaphore.NewWeighted(inboxBytes)}
+	return inbox{parcels: make(chan parcel, inboxLength), room: semaphore.NewWeighted(inboxBytes), receipts: new(atomic.Int32)}
 }
 
 func (in inbox) put(ctx context.Context, message any, size int) {
 	if in.room.Acquire(ctx, int64(size)) != nil {
 		return
+	}
+	if hasReceipts(message) {
+		in.receipts.Add(1)
 	}
 	select {
 	case in.parcels <- parcel{message, size}:
@@ -54,12 +60,29 @@ func (in inbox) put(ctx context.Context, message any, size int) {
 	}
 }
 
+func hasReceipts(message any) bool {
+	switch message.(type) {
+	case beginning, *undecoded:
+		return true
+	}
+	return false
+}
+
+// take returns a parcel's message, or nil for runs that a later parcel repeats. So a node that is behind executes each partial block in one go.
+func (in inbox) take(next parcel) any {
+	_, early := next.message.(beginning)
+	if hasReceipts(next.message) && in.receipts.Add(-1) > 0 && early {
+		return nil
+	}
+	return next.message
+}
+
 // unpack passes the inbox on to the Follower's goroutine, until the link's end.
 func (d *downstream) unpack(ctx context.Context) {
 	for ended := false; !ended; {
 		select {
 		case next := <-d.inbox.parcels:
-			message := d.open(next.message)
+			message := d.open(d.inbox.take(next))
 			if message != nil {
 				d.queue(ctx, d.follower.stream, message)
 			}

@@ -74,7 +74,7 @@ func (b *beginning) readRuns(d *chain.Decoder) {
 		*b = beginning{parent: parent}
 	}
 	b.slot = chain.Slot(d.Uvarint())
-	b.readNew(d, replica.MostRunsAhead, maxEarlyRun)
+	b.readNew(d, replica.MostRuns, maxEarlyRun)
 }
 
 // encodeRest returns the message that completes a partial block, or nil if it must be sent whole.

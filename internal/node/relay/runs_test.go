@@ -161,8 +161,8 @@ func TestRunsThatNobodyHasSignedAreBounded(t *testing.T) {
 		messages [][]byte
 		refused  bool
 	}{
-		"as many as allowed":       {messages: [][]byte{runs(replica.MostRunsAhead-1, 10), runs(1, maxEarlyRun)}},
-		"one more":                 {messages: [][]byte{runs(replica.MostRunsAhead, 10), runs(1, 10)}, refused: true},
+		"as many as allowed":       {messages: [][]byte{runs(replica.MostRuns-1, 10), runs(1, maxEarlyRun)}},
+		"one more":                 {messages: [][]byte{runs(replica.MostRuns, 10), runs(1, 10)}, refused: true},
 		"a large one":              {messages: [][]byte{runs(1, maxEarlyRun+1)}, refused: true},
 		"a rest with no beginning": {messages: [][]byte{chain.AppendCount(new(newHostile(true).source.Propose().Header).Append([]byte{kindRest}), 0)}, refused: true},
 	} {

@@ -204,7 +204,7 @@ func (s *session) sendFrame(header *chain.Header, message []byte) {
 // sendEpochs comes before every header, which the follower could not verify without them. It also tells of the chain's end. The caller holds headerMutex.
 func (s *session) sendEpochs() {
 	if network, beginning := s.server.config.Replica.Epochs.ForReaders(); network.Epoch > s.knownEpoch {
-		batches := inBatches(network.ProofsAfter(s.knownEpoch), maxDownward)
+		batches := inBatches(network.ProofsAfter(s.knownEpoch), maxBatch)
 		for _, earlier := range batches[:len(batches)-1] {
 			s.sendUrgent((&epochs{proofs: earlier}).encode())
 		}

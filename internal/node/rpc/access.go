@@ -81,8 +81,9 @@ func (g *guard) admit(holder *access.Holder, connection *caller, spare bool) (*c
 		s.connections.Add(1)
 	case spare || len(s.spares) == 0:
 		return nil, api.Errorf(api.CodeTooManyConnections, "%s may have %d connections", s.limits.who, s.limits.connections)
-	default: // The newest is the least likely to have become its client's main one.
+	default:
 		last := len(s.spares) - 1
+		s.spares[last].placeless = true
 		go s.spares[last].conn.Close() // Closing may write to a TLS connection, and so block.
 		s.spares = slices.Delete(s.spares, last, last+1)
 	}
@@ -96,14 +97,28 @@ func (g *guard) admit(holder *access.Holder, connection *caller, spare bool) (*c
 		keep()
 		g.mu.Lock()
 		defer g.mu.Unlock()
-		if !spare {
-			s.connections.Add(-1)
-		} else if i := slices.Index(s.spares, c); i >= 0 { // Otherwise another has its place.
-			s.spares = slices.Delete(s.spares, i, i+1)
+		if s.dropSpare(c); !c.placeless {
 			s.connections.Add(-1)
 		}
+		c.placeless = true
 	}
 	return c, nil
+}
+
+// dropSpare needs the guard's lock held.
+func (s *source) dropSpare(c *caller) {
+	s.spares = slices.DeleteFunc(s.spares, func(spare *caller) bool { return spare == c })
+}
+
+func (c *call) spare(p *api.SpareParams) *api.Error {
+	if g, s := c.server.guard, c.caller.source; c.caller.release != nil {
+		g.mu.Lock()
+		if s.dropSpare(c.caller); p.Spare && !c.caller.placeless {
+			s.spares = append(s.spares, c.caller)
+		}
+		g.mu.Unlock()
+	}
+	return c.reply(true)
 }
 
 func (g *guard) sourceOf(holder *access.Holder) *source {

@@ -221,3 +221,68 @@ func TestListeningAtASecondNodeTakesNoPlaceThatAnotherProgramNeeds(t *testing.T)
 		wantError(t, err, api.CodeTooManyConnections, "")
 	})
 }
+
+// shareToken starts two nodes at which a token has two places.
+func shareToken(t *testing.T) (g *guarded, home *rpctest.Node) {
+	g = startGuarded(t, rpc.Access{}, rpc.Limits{}, access.Entry{Name: "shop", Connections: 2})
+	home = g.Serve(g.NewNode(replica.Options{}), rpc.Limits{})
+	g.Run()
+	return g, home
+}
+
+// countCurrent follows the chain with the shop's token, and counts the partial blocks that are not stale.
+func (g *guarded) countCurrent(params api.SubscribeParams, urls ...string) *atomic.Int64 {
+	shop, err := client.Connect(g.t.Context(), client.Config{URLs: urls, DialContext: g.DialContext, Token: "kestrel_shop"})
+	must(g.t, err)
+	g.t.Cleanup(shop.Close)
+	events := new(atomic.Int64)
+	go func() {
+		for event, err := range shop.Follow(g.t.Context(), params) {
+			if err == nil && !event.Stale {
+				events.Add(1)
+			}
+		}
+	}()
+	return events
+}
+
+func TestAFollowerThatHasMovedHoldsJustOnePlaceAndKeepsIt(t *testing.T) {
+	for name, params := range map[string]api.SubscribeParams{"ordinary": {}, "quiet": {Quiet: true}} {
+		t.Run(name, func(t *testing.T) {
+			memnet.Test(t, func(t *testing.T) {
+				g, home := shareToken(t)
+				events := g.countCurrent(params, home.URL, g.node.URL)
+				time.Sleep(3 * time.Second)
+				home.Stop()
+				time.Sleep(70 * time.Second) // It verifies a lock every minute.
+				g.connect("shop")
+				_, err := g.dialAs("shop")
+				wantError(t, err, api.CodeTooManyConnections, "")
+				for range 70 {
+					before := events.Load()
+					if time.Sleep(time.Second); events.Load() == before {
+						t.Fatal("the follower has lost its place")
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestProgramsThatOnlyFollowNeedOnePlaceEach(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		g, other := shareToken(t)
+		first := g.countCurrent(api.SubscribeParams{}, g.node.URL, other.URL)
+		time.Sleep(time.Second)
+		second := g.countCurrent(api.SubscribeParams{}, other.URL, g.node.URL)
+		time.Sleep(time.Second)
+		other.Stop()
+		time.Sleep(time.Second)
+		for range 70 {
+			before := [2]int64{first.Load(), second.Load()}
+			if time.Sleep(time.Second); first.Load() == before[0] || second.Load() == before[1] {
+				t.Fatal("a follower has no place at the node that is left")
+			}
+		}
+	})
+}

@@ -147,7 +147,7 @@ func (c *call) begin(unreadable *api.Error) {
 	if err == nil {
 		err = c.serve(method)
 	}
-	if err != nil && err.Code == api.CodeForbidden && c.loggedIn {
+	if err != nil && c.loggedIn && (err.Code == api.CodeForbidden || err.Code == api.CodePruned && c.server.Sliced != nil) {
 		err = c.reconsider(method, err)
 	}
 	if err != nil {

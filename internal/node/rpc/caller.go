@@ -49,6 +49,8 @@ type caller struct {
 	adopted atomic.Bool
 	// release is set if it came with a token, and gives back the holder's place.
 	release func()
+	// placeless says that it has given its place back, or was spare and has lost it. The guard's lock covers it.
+	placeless bool
 }
 
 func newCaller(conn net.Conn, from *source) *caller {

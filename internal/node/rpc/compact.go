@@ -15,6 +15,8 @@ import (
 type compactSends struct {
 	socket *socket.Socket
 	reader compact.SendReader
+	// params are those of the send that is being read. No call keeps them.
+	params api.SendParams
 	// writer is only used inside SendRecord, which runs one function at a time.
 	writer compact.AnswerWriter
 	// saidSlow is when an acceptance last said that the node is slow.
@@ -35,13 +37,16 @@ var compactID = jsontext.Value("0")
 
 // handleCompact serves a binary message. After an error the connection cannot go on.
 func (s *server) handleCompact(message []byte, from *origin) error {
-	return from.session.compact.reader.Read(message, func(number uint64, payment []byte) bool {
+	sends := &from.session.compact
+	defer func() { sends.params.Payment = nil }()
+	return sends.reader.Scan(message, func(number uint64, payment []byte) bool {
 		// One message can hold a million tiny sends, so the answers must not pile up until its end.
 		if from.caller.slowDown(from.present); !from.session.awaitRoom() {
 			return false
 		}
-		c := &call{origin: from, server: s, compact: &from.session.compact, number: number}
-		c.request = request{ID: compactID, Method: api.MethodSend, parsed: &api.SendParams{Payment: payment}}
+		sends.params.Payment = payment
+		c := &call{origin: from, server: s, compact: sends, number: number}
+		c.request = request{ID: compactID, Method: api.MethodSend, parsed: &sends.params}
 		c.begin(nil)
 		return true
 	})

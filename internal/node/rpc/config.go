@@ -16,6 +16,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/node/sendlog"
 	"kestrel/internal/node/slicefeed"
 	"kestrel/internal/state/genesis"
 	"kestrel/internal/state/replica"
@@ -62,7 +63,7 @@ type Node interface {
 	Evidence() []api.Evidence
 }
 
-// Config is what Serve needs. Log, Metrics, Limits, Access, Mount, SubBlocks, Kept, Absent, Shed, NextNonce, Voter, Checked and Now are optional.
+// Config is what Serve needs. Log, Metrics, Limits, Access, Mount, SubBlocks, Kept, Absent, Forwards, Shed, NextNonce, Voter, Checked and Now are optional.
 type Config struct {
 	Role    api.Role
 	Genesis *genesis.Genesis
@@ -89,6 +90,8 @@ type Config struct {
 	Kept func(ctx context.Context, seq uint64, base *chain.Header) (*chain.Ancestor, *api.Error)
 	// Absent is as in eth.Config.
 	Absent func(ctx context.Context, transfer chain.Hash, before uint64) bool
+	// Forwards says that Node.Submit passes a payment on to another node, unless it is for a validator's own lane.
+	Forwards bool
 	// Shed refuses a payment for which the node's own lane is overloaded, or returns nil.
 	Shed func(*chain.Payment) *api.Error
 	// NextNonce returns the nonce that follows an account's transfers in the node's own lane.
@@ -101,6 +104,8 @@ type Config struct {
 	Checked func() bool
 	// Step, unless it is nil, returns how long the node's main loop has been in its present step.
 	Step func() time.Duration
+	// SendLog remembers the sends for api.MethodTrace. If it is nil, the server keeps its own.
+	SendLog *sendlog.Log
 	// Now is the node's wall clock. Without it, only the head says what time it is.
 	Now func() time.Time
 }

@@ -176,6 +176,8 @@ func TestANodesAnswersMatchItsDescription(t *testing.T) {
 		d.node.Finalize(paid)
 		d.hear(api.EventFinal)
 		d.hear(api.EventHeartbeat)
+		answered(api.MethodSpare, api.SpareParams{})
+		answered(api.MethodTrace, api.TraceParams{ID: d.ID(paid), Seq: 1})
 		answered(api.MethodUnsubscribe, api.UnsubscribeParams{Subscription: opened.Subscription})
 
 		answered(api.MethodPayment, api.PaymentParams{ID: d.ID(paid), Wait: chain.Final, Proof: true})
@@ -203,6 +205,8 @@ func TestANodesAnswersMatchItsDescription(t *testing.T) {
 		latest.called = d.called
 		latest.node.Finalize()
 		equal(t, latest.proven(api.MethodAbsence, api.AbsenceParams{ID: latest.ID(chain.Purchase{Expiry: 5})}) != nil, true)
+		head := &latest.node.Head().Header
+		equal(t, latest.call(api.MethodSlice, api.SliceParams{Home: d.Address(1), Seq: head.Seq, Hash: head.Hash, Roster: true}) != nil, true)
 		successor, err := json.Marshal(d.SuccessorAt(d.node.Head().Header).Genesis)
 		must(t, err)
 		answered(api.MethodEnd, api.EndParams{Genesis: successor})

@@ -39,7 +39,7 @@ func questionsAbout(f *fixture, paid, revoked chain.Purchase, transfer *chain.Pa
 	blockHash := fmt.Sprintf("%#x%016x", at.Hash[:24], at.Seq)
 	raw := transfer.Transfer.Raw
 	questions := []question{
-		{api.MethodDiscover, struct{}{}},
+		{api.MethodDiscover, struct{}{}}, {api.MethodSpare, api.SpareParams{}}, {api.MethodTrace, api.TraceParams{ID: id}},
 		{api.MethodEnd, api.EndParams{}},
 		{api.MethodSeal, api.SealParams{Seq: at.Seq, TimeoutMS: 1000}}, {api.MethodHandover, api.HandoverParams{}},
 		{api.MethodPayment, api.PaymentParams{ID: f.ID(revoked)}},
@@ -51,7 +51,7 @@ func questionsAbout(f *fixture, paid, revoked chain.Purchase, transfer *chain.Pa
 		{"eth_sendRawTransaction", []any{raw}}, {"eth_sendRawTransactionSync", []any{raw, 2000}},
 		{api.MethodNetwork, struct{}{}}, {api.MethodStatus, struct{}{}}, {api.MethodEvidence, struct{}{}},
 		{api.MethodRequest, api.RequestParams{Request: f.newRequest(1, 0), Wait: chain.Final, TimeoutMS: 300}},
-		{api.MethodAbsence, api.AbsenceParams{ID: id}},
+		{api.MethodAbsence, api.AbsenceParams{ID: id}}, {api.MethodSlice, api.SliceParams{Home: paid.Payee, Seq: at.Seq, Hash: at.Hash}},
 		{api.MethodGovernance, struct{}{}}, {api.MethodEpochs, struct{}{}}, {api.MethodAct, api.ActParams{Subject: "validators"}},
 		{api.MethodSend, api.SendParams{Payment: f.sign(paid).Append(nil), Wait: chain.Final}},
 		{api.MethodPayment, api.PaymentParams{ID: id}},
@@ -214,6 +214,7 @@ func askEverything(t *testing.T, fault, fate string) {
 func openEveryStream(f *fixture, payee chain.Address, served bool) func(source *rpctest.Node, wasCurrent, caughtUp bool) []string {
 	kinds := []api.SubscribeParams{
 		{}, {Signed: true}, {NoReceipts: true}, {Share: &api.Share{Of: 2}}, {Share: &api.Share{Of: 2}, Payers: true}, {Quiet: true, Accounts: []chain.Address{payee}},
+		{Share: &api.Share{Of: 2}, Payers: true, Spread: []chain.Address{payee}},
 		{FromSeq: 1}, {Cursor: api.Cursor(f.node.Feed.Start().String())}, {Logins: []string{"needless at an open node"}},
 	}
 	for field := range reflect.TypeFor[api.SubscribeParams]().Fields() {

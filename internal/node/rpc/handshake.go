@@ -6,11 +6,16 @@ import (
 	"net"
 	"runtime"
 	"sync/atomic"
+	"time"
 
 	"kestrel/internal/limit"
 )
 
-var errHandshakeAbandoned = errors.New("the connection ended before its turn for a handshake")
+// handshakePatience is how long a handshake waits for its turn. It is then refused with TLS's internal_error, which the libraries take for "try later".
+// A client gives up a silent node soon afterwards, and the key exchange would be wasted.
+const handshakePatience = time.Second
+
+var errNoTurnToShakeHands = errors.New("the handshake got no turn in time")
 
 // TLSListener is [tls.NewListener] for a server that crowds may connect to at once. It leaves one processor
 // free of key exchanges. Otherwise the clients that are already there would wait behind thousands of those.
@@ -47,11 +52,10 @@ type pacedConn struct {
 }
 
 func (c *pacedConn) awaitTurn(hello *tls.ClientHelloInfo) error {
-	// Clients race several nodes and leave the losers, and those who wait too long connect again.
-	wanted := func() bool { return hello.Context().Err() == nil && !hasHungUp(c.Conn) }
-	granted := c.turns.Acquire(wanted)
-	if c.hasTurn.Store(granted); !granted || !wanted() {
-		return errHandshakeAbandoned
+	granted := c.turns.Acquire(handshakePatience)
+	// Clients race several nodes, and leave the losers.
+	if c.hasTurn.Store(granted); !granted || hello.Context().Err() != nil || hasHungUp(c.Conn) {
+		return errNoTurnToShakeHands
 	}
 	runtime.Gosched() // A goroutine that was just woken would run before all others that are ready.
 	return nil

@@ -4,12 +4,13 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"runtime"
 	"testing"
 
 	"kestrel/internal/limit"
 )
 
-func TestAHandshakeStopsWaitingOnceItsClientHasGone(t *testing.T) {
+func TestNoKeyIsExchangedWithAClientThatHasGone(t *testing.T) {
 	plain, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -23,12 +24,15 @@ func TestAHandshakeStopsWaitingOnceItsClientHasGone(t *testing.T) {
 	close(atOnce)
 	_ = tls.Client(deafConn{far, atOnce}, &tls.Config{ServerName: "node"}).HandshakeContext(t.Context()) // It only says hello.
 	_ = far.Close()
-	served, err := pacedTLS(plain, new(tls.Config), limit.NewStack(0)).Accept()
+	served, err := pacedTLS(plain, new(tls.Config), limit.NewStack(1)).Accept()
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer served.Close()
-	if err := served.(*tls.Conn).HandshakeContext(t.Context()); !errors.Is(err, errHandshakeAbandoned) {
+	for !hasHungUp(served) {
+		runtime.Gosched()
+	}
+	if err := served.(*tls.Conn).HandshakeContext(t.Context()); !errors.Is(err, errNoTurnToShakeHands) {
 		t.Errorf("the handshake ended with %v", err)
 	}
 }

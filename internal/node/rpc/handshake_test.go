@@ -5,13 +5,16 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"fmt"
 	"net"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"kestrel/internal/limit"
+	"kestrel/internal/retry"
 )
 
 // A pipeListener accepts one end of a pipe.
@@ -66,5 +69,19 @@ func TestHandshakesComputeInTurnAndAStalledClientKeepsNone(t *testing.T) {
 		}
 		close(stop)
 		all.Wait()
+	})
+}
+
+func TestAHandshakeThatGetsNoTurnIsRefusedBeforeItsClientGivesUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		near, far := net.Pipe()
+		defer far.Close()
+		served, _ := pacedTLS(pipeListener{end: near}, new(tls.Config), limit.NewStack(0)).Accept()
+		go func() { _ = served.(*tls.Conn).HandshakeContext(t.Context()) }()
+		began := time.Now()
+		err := tls.Client(far, &tls.Config{ServerName: "node"}).HandshakeContext(t.Context())
+		if took := time.Since(began); fmt.Sprint(err) != "remote error: tls: internal error" || took >= retry.DefaultPatience {
+			t.Errorf("got %v after %v", err, took)
+		}
 	})
 }

@@ -44,10 +44,12 @@ var methods = map[string]method{
 	api.MethodPayment:     {serve: named((*call).payment), afterEnd: true},
 	api.MethodRequest:     {serve: named((*call).paymentRequest), cost: 5, afterEnd: true},
 	api.MethodAbsence:     {serve: named((*call).absence), cost: proofCost, afterEnd: true},
+	api.MethodTrace:       {serve: named((*call).trace), cost: historyCost, early: true},
 	api.MethodRecords:     {serve: named((*call).records)},
 	api.MethodBalance:     {serve: named((*call).balance)},
 	api.MethodBalances:    {serve: named((*call).balances)},
 	api.MethodBlock:       {serve: named((*call).block), cost: 20, forensic: true},
+	api.MethodSlice:       {serve: named((*call).slice), cost: proofCost, afterEnd: true},
 	api.MethodEvidence:    {serve: named((*call).evidence), cost: 20, forensic: true},
 	api.MethodGovernance:  {serve: named((*call).governance), cost: 20, forensic: true},
 	api.MethodAct:         {serve: named((*call).act), cost: historyCost + proofCost, afterEnd: true},
@@ -57,6 +59,7 @@ var methods = map[string]method{
 	api.MethodHandover:    {serve: named((*call).handover), cost: 500, early: true},
 	api.MethodSubscribe:   {serve: named((*call).subscribe), cost: 20, afterEnd: true},
 	api.MethodUnsubscribe: {serve: named((*call).unsubscribe), afterEnd: true},
+	api.MethodSpare:       {serve: named((*call).spare), early: true},
 	api.MethodDiscover:    {serve: named((*call).discover), cost: 50, early: true},
 }
 

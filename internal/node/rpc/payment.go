@@ -21,6 +21,8 @@ type question struct {
 	proof       bool
 	// shown is the cursor of a provisional receipt that the client holds, or else zero.
 	shown replica.Cursor
+	// known is the replica's answer without a proof, if the call has just had that. It may have come from the disk.
+	known *api.Payment
 	// level is the one to wait for, if any.
 	level                   chain.Level
 	timeoutMS               int
@@ -145,11 +147,21 @@ func (c *call) answer(q *question, urgent bool) (found finding, settled bool, er
 	return found, settled, err
 }
 
-// lookUp gives the replica's answer, less what a stale node cannot vouch for.
+func (q *question) putTo(r holdings, proof bool) (api.Payment, error) {
+	if known := q.known; known != nil && !proof {
+		q.known = nil
+		return *known, nil
+	}
+	return r.Payments.PaymentSince(q.shown, q.id, q.lastSlot, proof)
+}
+
+// lookUp gives the replica's answer, less what a stale or sliced node cannot vouch for.
 func (c *call) lookUp(q *question, proof bool) (found finding, _ *api.Error) {
-	answer, err := c.server.Replica.Payments.PaymentSince(q.shown, q.id, q.lastSlot, proof)
+	answer, err := q.putTo(c.server.Replica, proof)
 	if kept, refusal := c.server.kept(q.afterEnd); refusal != nil {
 		return found, refusal
+	} else if kept != nil && c.server.Sliced != nil { // The next call goes to a parent.
+		return found, api.Errorf(api.CodeBehind, "the chain has ended meanwhile: ask again")
 	} else if kept != nil {
 		answer, err = kept.PaymentSince(q.shown, q.id, proof)
 	}
@@ -168,8 +180,8 @@ func (c *call) lookUp(q *question, proof bool) (found finding, _ *api.Error) {
 		found.executedAt = answer.Receipt.Seq
 	}
 	answer.Acceptance, answer.AsOf = q.acceptance, c.asOf(answer.AsOf.Position)
-	// What is provisional here may have been revoked elsewhere.
-	if answer.AsOf.Stale && (answer.State == api.StatePending || answer.State == api.StateProvisional) {
+	// What is provisional here may have been revoked elsewhere, and what was revoked in these slices may have executed in others.
+	if answer.State == api.StateProvisional && answer.AsOf.Stale || answer.State == api.StatePending && (answer.AsOf.Stale || c.server.Sliced != nil) {
 		answer.State, answer.Receipt, answer.Proof, answer.Cursor = api.StateUnknown, nil, nil, ""
 	}
 	found.Payment = answer

@@ -18,7 +18,7 @@ type disclosure func(*call) *api.Error
 var disclosures = byMethod([]disclosureRow{
 	// These tell of the network and of headers, and of no account.
 	{toAnyone, []string{
-		api.MethodNetwork, api.MethodStatus, api.MethodGovernance, api.MethodEpochs, api.MethodDiscover, api.MethodUnsubscribe, api.MethodSeal,
+		api.MethodNetwork, api.MethodStatus, api.MethodGovernance, api.MethodEpochs, api.MethodDiscover, api.MethodUnsubscribe, api.MethodSpare, api.MethodSeal,
 		"web3_clientVersion", "web3_sha3", "net_version", "net_listening", "net_peerCount", "eth_chainId", "eth_syncing", "eth_blockNumber",
 		"eth_gasPrice", "eth_maxPriorityFeePerGas", "eth_blobBaseFee", "eth_feeHistory", "eth_subscribe", "eth_unsubscribe",
 		"eth_accounts", "eth_getCode", "eth_call", "eth_getStorageAt", "eth_getLogs", "eth_getUncleCountByBlockNumber", "eth_getUncleCountByBlockHash",
@@ -29,7 +29,7 @@ var disclosures = byMethod([]disclosureRow{
 		api.MethodSend, api.MethodEnd, api.MethodHandover, "eth_sendRawTransaction", "eth_sendRawTransactionSync",
 	}},
 	// These name one payment, by what only those concerned can know: its id, its hash or its request.
-	{toAnyone, []string{api.MethodPayment, api.MethodRequest, api.MethodAbsence, "eth_getTransactionByHash", "eth_getTransactionReceipt"}},
+	{toAnyone, []string{api.MethodPayment, api.MethodRequest, api.MethodAbsence, api.MethodTrace, "eth_getTransactionByHash", "eth_getTransactionReceipt"}},
 	// A stock wallet cannot pay without these. A nonce counts only the transfers that an account has sent, and the others keep to eth.WithSight.
 	{toAnyone, []string{"eth_getTransactionCount", "eth_estimateGas", "eth_getBlockByNumber", "eth_getBlockByHash"}},
 
@@ -37,6 +37,7 @@ var disclosures = byMethod([]disclosureRow{
 	{asking((*call).mayReadBalances), []string{api.MethodBalances}},
 	{asking((*call).mayReadRecords), []string{api.MethodRecords}},
 	{asking((*call).mayReadBlock), []string{api.MethodBlock}},
+	{asking((*call).mayReadSlice), []string{api.MethodSlice}},
 	{asking((*call).mayReadAct), []string{api.MethodAct}},
 	{asking((*call).maySubscribe), []string{api.MethodSubscribe}},
 	{(*call).mayReadFirstArgument, []string{"eth_getBalance"}},
@@ -82,7 +83,7 @@ func (c *call) reconsider(m method, refusal *api.Error) *api.Error {
 	case *api.RecordsParams:
 		seen = p.NotBefore
 	case *api.SubscribeParams: // Only its connection's goroutine may open one, so it cannot wait.
-		if seen = stream.Seen(p); seen > c.server.Replica.Tips().Shown.Seq {
+		if seen = stream.Seen(p); seen > c.server.Replica.Tips().Shown.Seq || refusal.Code == api.CodePruned && c.server.hub.OnOtherBranch(p) {
 			return api.Errorf(api.CodeBehind, "this node lacks partial block %d, so it cannot say whether this holds: %v", seen, refusal).After(retryHint)
 		}
 	}
@@ -163,6 +164,8 @@ func (c *call) mayReadRecord(sight *sight, key chain.RecordKey, owner chain.Addr
 	case table == chain.KeyringsTable, table == chain.KeysTable:
 		if guardian := c.server.guardianOf(account); guardian != (chain.Address{}) && sight.has(guardian) {
 			return nil
+		} else if c.server.Sliced != nil && len(sight.logins) > 0 && len(sight.logins[account]) == 0 && !sight.tokenCovers(account) {
+			return api.Errorf(api.CodePruned, "this node cannot tell who is the guardian of %v: ask a full node", account)
 		}
 	}
 	return sight.check(account)
@@ -206,6 +209,13 @@ func (c *call) maySubscribe(p *api.SubscribeParams) *api.Error {
 	} else if p.NoReceipts || len(p.Accounts) == 0 {
 		return nil
 	}
-	c.permit = c.sight(p.Logins).permit(p.Accounts)
-	return c.permit()
+	permit := c.sight(p.Logins).permit(p.Accounts)
+	c.permit = func() *api.Error {
+		refusal := permit()
+		if refusal != nil && refusal.Code == api.CodePruned { // A client would not come back, though the move may yet be revoked.
+			return api.Errorf(api.CodeBehind, "this node must check the login against the cursor: resume from it").After(retryHint)
+		}
+		return refusal
+	}
+	return permit()
 }

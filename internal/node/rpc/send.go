@@ -18,7 +18,10 @@ func (c *call) send(p *api.SendParams) *api.Error {
 	if refusal != nil {
 		return refusal
 	}
-	if refusal = c.offer(payment, p); refusal != nil && c.server.sends.IsOpen(payment) {
+	if refusal = c.offer(payment, p); refusal == nil {
+		return nil
+	}
+	if c.server.SendLog.Note(payment, c.server.SendLog.Now(), refusal); c.server.sends.IsOpen(payment) {
 		return transit.Doubt(refusal)
 	}
 	return refusal
@@ -68,6 +71,7 @@ func (c *call) offer(payment *chain.Payment, p *api.SendParams) *api.Error {
 	}
 	switch {
 	case settled:
+		q.known = new(known)
 		return c.ask(q)
 	case err == nil && known.State == api.StateExpired:
 		refusal := api.Errorf(api.CodeExpired, "the purchase expired without executing, and never will")
@@ -125,7 +129,12 @@ func (c *call) shed(payment *chain.Payment) *api.Error {
 
 // submit is Node.Submit for a client's payment.
 func (s *server) submit(payment *chain.Payment, reply func(api.Acceptance, *api.Error)) {
-	s.Node.Submit(payment, s.sends.Begin(payment, reply))
+	s.Node.Submit(payment, s.remember(payment, reply))
+}
+
+// remember notes a client's send as it is passed on, and returns the reply to pass it on with.
+func (s *server) remember(payment *chain.Payment, reply transit.Reply) transit.Reply {
+	return s.SendLog.Watch(payment, false, s.sends.Begin(payment, reply))
 }
 
 // refuse adds to an error the promise that the send will not take effect.

@@ -16,6 +16,7 @@ import (
 	"kestrel/chain"
 	"kestrel/internal/limit"
 	"kestrel/internal/node/requests"
+	"kestrel/internal/node/sendlog"
 	"kestrel/internal/node/slicefeed"
 	"kestrel/internal/node/stream"
 	"kestrel/internal/node/transit"
@@ -67,6 +68,7 @@ func Serve(ctx context.Context, listener net.Listener, c Config) error {
 	s.running.start(func() { s.room.run(ctx) })
 	s.running.start(func() { s.sealWaits.run(ctx, s) })
 	s.running.start(func() { s.tills.Run(ctx) })
+	s.running.start(func() { s.SendLog.Follow(ctx, s.Replica) })
 	if s.full != nil {
 		s.running.start(func() { s.ethereum.Run(ctx) })
 		s.running.start(func() { s.ethereum.announceHeads(ctx) })
@@ -97,6 +99,9 @@ func newServer(ctx context.Context, c Config) *server {
 	}
 	if c.Metrics == nil {
 		c.Metrics = prometheus.NewRegistry()
+	}
+	if c.SendLog == nil {
+		c.SendLog = sendlog.New(sendlog.Small, time.Now)
 	}
 	s := &server{Config: c, Replica: held, full: c.Replica, stopping: ctx, network: c.Genesis.Network, detached: make(limit.Semaphore, mostDetached)}
 	s.largeRequests, s.spareRequests, s.blocks = make(limit.Semaphore, mostLargeRequests), make(limit.Semaphore, spareLargeRequests), limit.PerProcessors(2)

@@ -18,6 +18,8 @@ import (
 type Parents interface {
 	// Ask takes a pointer to a method's parameters, and returns the whole result, as_of included. It has checked all that has a proof.
 	Ask(ctx context.Context, params any) (result any, _ *api.Error)
+	// Keys returns those of an account, as the provisional chain stands. It never waits, and fails with api.CodePruned if the node cannot know them.
+	Keys(account chain.Address) (chain.View, *api.Error)
 }
 
 // slicedMethods replaces the methods that need a ledger. Their costs and conditions stay.
@@ -55,12 +57,18 @@ func passUp[P any](c *call, params *P) *api.Error { return c.askParent(0, params
 
 // askParent answers with what a parent says, which may first wait for so long.
 func (c *call) askParent(wait time.Duration, params any) *api.Error {
+	return c.askParentAnd(wait, params, func(refusal *api.Error) *api.Error { return refusal })
+}
+
+// askParentAnd also tells heard of the parent's refusal, or of nil, and answers with the refusal that it returns.
+func (c *call) askParentAnd(wait time.Duration, params any, heard func(*api.Error) *api.Error) *api.Error {
 	c.charge(detachCost)
 	return c.detach(wait+defaultWait, func(ctx context.Context) *api.Error {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		defer context.AfterFunc(c.present, cancel)()
 		result, refusal := c.server.Parents.Ask(ctx, params)
+		refusal = heard(refusal)
 		if c.look(); refusal == nil {
 			return c.reply(result)
 		} else if !c.viewer.seesAll {
@@ -86,15 +94,46 @@ func (c *call) sendUp(p *api.SendParams) *api.Error {
 	if payment.Act != nil { // The parent would tell this node's token what it keeps from the caller.
 		return refuse(c.needsFullNode())
 	}
-	if refusal := c.refuseUnstatedSender(); refusal != nil {
-		return refuse(refusal)
+	var told *api.Error
+	up, reply := *p, c.server.remember(payment, func(_ api.Acceptance, refusal *api.Error) { told = refusal })
+	heard := func(refusal *api.Error) *api.Error {
+		var taken api.Acceptance
+		if refusal == nil { // An answer after a wait need not say for how long the send can execute.
+			taken.LastSlot = payment.Expiry.LastSlot()
+		}
+		reply(taken, refusal)
+		return told
 	}
-	up := *p
 	up.Payment = payment.Append(nil) // The connection's buffer is reused.
-	if refusal := c.askParent((&question{timeoutMS: p.TimeoutMS}).timeout(), &up); refusal != nil {
-		return refuse(refusal)
+	if refusal = c.refuseUnstatedSender(); refusal == nil {
+		refusal = c.askParentAnd((&question{timeoutMS: p.TimeoutMS}).timeout(), &up, heard)
+	}
+	if refusal != nil {
+		return heard(refuse(refusal))
 	}
 	return nil
+}
+
+// checkReader returns why a key may not read an account. A sliced node refuses in one way for every reason, so that a stranger cannot tell its members by that.
+// So its refusal is no verdict on the key, and must send the client to another node.
+func (s *server) checkReader(account, key chain.Address, now chain.Expiry) (chain.Denial, *api.Error) {
+	if s.Sliced == nil {
+		return s.full.CheckReader(account, key, now), nil
+	}
+	keys, refusal := s.Parents.Keys(account)
+	if refusal != nil && refusal.Code != api.CodePruned || refusal == nil && chain.CheckReader(keys, account, key, now) == 0 {
+		return 0, refusal
+	}
+	return 0, api.Errorf(api.CodePruned, "the login's key may not read %v, or this node cannot tell: ask a full node", account)
+}
+
+func (s *server) mayReadFence(fence chain.RecordKey, key chain.Address, now chain.Expiry) bool {
+	if s.Sliced == nil {
+		return s.full.MayReadFence(fence, key, now)
+	}
+	account, _ := fence.Account()
+	keys, refusal := s.Parents.Keys(account)
+	return refusal == nil && chain.MayReadFence(keys, now, fence, key, now)
 }
 
 // lacksPayment reports whether this is a sliced node that has nothing to tell of a purchase.

@@ -1,11 +1,16 @@
 package rpc
 
 import (
+	"slices"
+
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/node/eth"
 	"kestrel/internal/node/transit"
 )
+
+// A connection with more than walletCalls in flight has a burst, whose answers show its client that the node is alive.
+const walletCalls = 64
 
 // A submission is a send on its way to its lane and back.
 type submission struct {
@@ -27,8 +32,16 @@ func (s *submission) start() *api.Error {
 		}
 	}
 	s.submitted = s.asOfHead()
-	s.server.submit(s.payment, s.conclude)
+	reply := transit.Reply(s.conclude)
+	if s.isForwarded() && s.caller.inFlight.Load() <= walletCalls {
+		reply = reply.Within(transit.WalletTimeout)
+	}
+	s.server.submit(s.payment, reply)
 	return nil
+}
+
+func (s *submission) isForwarded() bool {
+	return s.server.Forwards && (s.server.Role != api.RoleValidator || s.payment.Lane != s.health.Lane)
 }
 
 // conclude passes on the lane's answer.
@@ -77,5 +90,5 @@ func (s *submission) reword(refusal *api.Error) *api.Error {
 
 // isShortage reports whether a send was refused before its lane had looked at it.
 func isShortage(refusal *api.Error) bool {
-	return refusal.Code == api.CodeCutOff || refusal.Code == api.CodeOverloaded
+	return slices.Contains([]api.Code{api.CodeCutOff, api.CodeOverloaded, api.CodeScreened, api.CodeScreeningFailed}, refusal.Code)
 }

@@ -55,7 +55,8 @@ func (c *call) subscribe(p *api.SubscribeParams) *api.Error {
 	}
 	id, start := s.Opened()
 	reply := func() *api.Error {
-		return c.reply(api.Subscription{Subscription: id, Cursor: start, AsOf: c.asOfHead()})
+		head := c.server.Replica.Tip(chain.Provisional)
+		return c.reply(api.Subscription{Subscription: id, Cursor: start, Slot: head.Slot, AsOf: c.asOf(head.Position())})
 	}
 	seq, top, suspect := s.Unchecked()
 	if top == nil {

@@ -79,9 +79,6 @@ func (c *call) sight(logins []string) *sight {
 	if c.viewer.login != "" {
 		logins = append(logins, c.viewer.login)
 	}
-	if len(logins) > 0 && c.server.full == nil {
-		logins, s.flaw = nil, api.Errorf(api.CodeUnauthorized, "this node holds no keys of accounts, so it takes no login: show a token, or ask a full node")
-	}
 	for _, text := range logins {
 		login, err := c.server.Access.Names.CheckLogin(text, c.caller.conn.LocalAddr(), c.server.slot().Start())
 		if err != nil || login.Payment.Scheme().Slow || login.Payment.Signatures() > 1 {
@@ -120,9 +117,11 @@ func (s *sight) tokenCovers(account chain.Address) bool {
 func (s *sight) checkLogins(account chain.Address) (refusal *api.Error) {
 	logins, now := s.logins[account], s.server.slot().Second()
 	for i, login := range logins {
-		switch denial := s.server.full.CheckReader(account, login.key, now); {
+		switch denial, failure := s.server.checkReader(account, login.key, now); {
 		case now >= login.expiry:
 			refusal = api.Errorf(api.CodeUnauthorized, "%v", access.ErrLoginExpired)
+		case failure != nil:
+			refusal = failure
 		case denial == 0:
 			logins[0], logins[i] = login, logins[0]
 			return nil
@@ -147,7 +146,7 @@ func (s *sight) has(account chain.Address) bool {
 func (s *sight) hasFence(account chain.Address, fence chain.RecordKey) bool {
 	now := s.server.slot().Second()
 	return slices.ContainsFunc(s.logins[account], func(login checkedLogin) bool {
-		return now < login.expiry && s.server.full.MayReadFence(fence, login.key, now)
+		return now < login.expiry && s.server.mayReadFence(fence, login.key, now)
 	})
 }
 

@@ -125,7 +125,8 @@ func TestEveryMethodIsAnswered(t *testing.T) {
 	})
 }
 
-func TestOnAPrivateNetwork(t *testing.T) {
+// testPrivately gives the test a way to configure a node whose token covers the keeper and the shop.
+func testPrivately(t *testing.T, run func(f *fixture, withToken func(*Config))) {
 	folder := t.TempDir()
 	groups := must(access.OpenGroups(folder))
 	file := filepath.Join(t.TempDir(), "access.toml")
@@ -134,10 +135,15 @@ func TestOnAPrivateNetwork(t *testing.T) {
 	must(groups.Reload())
 	private := rpc.Access{List: must(access.Open(file, groups)), Groups: groups, OpenToPayers: true}
 	testIn(t, chain.LatestProtocol, private, func(f *fixture) {
-		_ = os.WriteFile(filepath.Join(folder, "ours.csv"), fmt.Appendf(nil, "address\n%v\n%v\n", f.Address(keeper), f.Address(shop)), 0o600)
+		_ = os.WriteFile(filepath.Join(folder, "ours.csv"), fmt.Appendf(nil, "address\n%v\n%v\n%v\n", f.Address(keeper), f.Address(otherKeeper), f.Address(shop)), 0o600)
 		must(groups.Reload())
-		withToken := func(c *Config) { c.Token, c.Access = "kestrel_ours", private }
-		n, prying := f.start(withToken, keeper).settled(), f.start(withToken, otherKeeper)
+		run(f, func(c *Config) { c.Token, c.Access = "kestrel_ours", private })
+	})
+}
+
+func TestOnAPrivateNetwork(t *testing.T) {
+	testPrivately(t, func(f *fixture, withToken func(*Config)) {
+		n, prying := f.start(withToken, keeper).settled(), f.start(withToken, stranger)
 		f.trade(f.client(n.URL), shop)
 
 		staff := must(client.Connect(f.Context(), client.Config{URLs: []string{n.URL}, Token: "kestrel_ours", DialContext: f.DialContext}))

@@ -9,7 +9,6 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/client"
-	"kestrel/internal/node/transit"
 	"kestrel/internal/protocol/tree"
 	"kestrel/internal/wait"
 )
@@ -17,19 +16,20 @@ import (
 // silentAfter is how long a parent's feed may say nothing, before the questions that wait there go to another.
 const silentAfter = 3 * tree.Heartbeat
 
-// Ask implements rpc.Parents. Any question may be repeated, a send included, so it goes from parent to parent until one has answered.
+// Ask implements rpc.Parents. A question goes from parent to parent until one has answered. A send goes on only from one that
+// has surely refused it: the next one's refusal or verdict would say nothing of the copy that the first may still pass on.
 func (n *node) Ask(ctx context.Context, params any) (any, *api.Error) {
-	return askInTurn(ctx, n, func(ctx context.Context, q *question) (any, error) { return q.ask(ctx, params) })
+	_, isSend := params.(*api.SendParams)
+	return askInTurn(ctx, n, isSend, func(ctx context.Context, q *question) (any, error) { return q.ask(ctx, params) })
 }
 
 // kept is as in rpc.Config.
 func (n *node) kept(ctx context.Context, seq uint64, top *chain.Header) (*chain.Ancestor, *api.Error) {
-	return askInTurn(ctx, n, func(ctx context.Context, q *question) (*chain.Ancestor, error) { return q.kept(ctx, seq, top) })
+	return askInTurn(ctx, n, false, func(ctx context.Context, q *question) (*chain.Ancestor, error) { return q.kept(ctx, seq, top) })
 }
 
-func askInTurn[Answer any](ctx context.Context, n *node, ask func(context.Context, *question) (Answer, error)) (none Answer, refusal *api.Error) {
+func askInTurn[Answer any](ctx context.Context, n *node, isSend bool, ask func(context.Context, *question) (Answer, error)) (none Answer, refusal *api.Error) {
 	refusal = api.Refusef(api.CodeCutOff, "this node reaches none of its parents")
-	sure := true // that no parent has let a send take effect
 	for _, p := range n.inTurn() {
 		answer, err := askOne(ctx, n, p, ask)
 		if err == nil {
@@ -38,13 +38,9 @@ func askInTurn[Answer any](ctx context.Context, n *node, ask func(context.Contex
 		if told, ok := errors.AsType[lie](err); ok {
 			n.lied(p, told)
 		}
-		refusal = explain(err)
-		if sure = sure && refusal.Refused(); refusal.Data.Retry != api.RetryElsewhere || ctx.Err() != nil {
+		if refusal = explain(err); isSend && !refusal.Refused() || refusal.Data.Retry != api.RetryElsewhere || ctx.Err() != nil {
 			break
 		}
-	}
-	if !sure && refusal.Refused() {
-		refusal = transit.Doubt(refusal)
 	}
 	return none, refusal
 }
@@ -97,10 +93,11 @@ func explain(err error) *api.Error {
 	told := *refusal
 	if told.Code == api.CodeUnauthorized || told.Code == api.CodeForbidden { // That is about this node's token, and not the client's.
 		told = *api.Errorf(api.CodePruned, "this node may not ask its parent that: %s", refusal.Message)
-		told.Data.Refused = refusal.Refused()
 	}
-	told.Hearsay()
-	told.Data.AsOf = nil
+	// Within a node only the scope says so, and a parent speaks only of this send.
+	if told.Data.Refused, told.Data.AsOf = false, nil; refusal.Refused() {
+		told.Data.Scope = api.ScopeSend
+	}
 	return &told
 }
 

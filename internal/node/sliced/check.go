@@ -65,6 +65,9 @@ func (q *question) ask(ctx context.Context, params any) (any, error) {
 		return q.records(ctx, *p)
 	case *api.BalancesParams:
 		return q.balances(ctx, *p)
+	case *api.SliceParams: // The answer is nothing but a proof, which its reader checks.
+		var answer api.Slice
+		return &answer, q.dated(ctx, api.MethodSlice, p, &answer, &answer.AsOf)
 	case *api.EndParams: // Only a ledger says who the operators are. The feed brings the end back.
 		var answer api.Epochs
 		return &answer, q.call(ctx, api.MethodEnd, p, &answer)

@@ -207,8 +207,10 @@ type books struct {
 	resets         int
 }
 
-func (f *fixture) follow(urls ...string) *books {
-	b, c := &books{fixture: f, shown: map[chain.ID]api.Receipt{}, revoked: map[chain.ID]api.Receipt{}}, f.client(urls...)
+func (f *fixture) follow(urls ...string) *books { return f.followWith(f.client(urls...)) }
+
+func (f *fixture) followWith(c *client.Client) *books {
+	b := &books{fixture: f, shown: map[chain.ID]api.Receipt{}, revoked: map[chain.ID]api.Receipt{}}
 	ctx, cancel := context.WithCancel(context.Background())
 	var following sync.WaitGroup
 	f.Cleanup(func() { cancel(); following.Wait() })

@@ -7,6 +7,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/client"
 	"kestrel/internal/state/store"
 )
 
@@ -98,6 +99,109 @@ func TestANodeThatHasJustJumpedDoesNotJudgeAnOldCursor(t *testing.T) {
 		params.Cursor = opened.Cursor
 		if err := n.call(api.MethodSubscribe, params, nil); err != nil {
 			f.Fatal("it should have told of the gap:", err)
+		}
+	})
+}
+
+func TestARevocationAtANodeOfAnotherHomeIsIncomplete(t *testing.T) {
+	test(t, func(f *fixture) { f.revokeTwoSales(false) })
+}
+
+func TestARevocationAcrossAMoveIsIncompleteAtBothHomes(t *testing.T) {
+	test(t, func(f *fixture) { f.revokeTwoSales(true) })
+}
+
+// revokeTwoSales has the shop paid in two partial blocks, between which it may move. A subscriber that saw both hears of their revocation at each home.
+func (f *fixture) revokeTwoSales(moves bool) {
+	nodes := []*running{f.start(nil, keeper).current(), f.start(nil, otherKeeper).current()}
+	params := api.SubscribeParams{Accounts: []chain.Address{f.Address(shop)}}
+	first := []chain.Purchase{f.purchase(shopper, shop)}
+	if moves {
+		first = append(first, f.move(shop, otherKeeper)...)
+	}
+	second, fork := f.purchase(shopper, shop), nodes[0].status().AsOf.Seq+1
+	f.eventually("a beat has just passed", func() bool { return nodes[0].status().AsOf.Seq == fork })
+	f.BetweenSteps(func() {
+		f.Proposer.LockAt(fork)
+		f.Proposer.Propose(first...)
+		f.Proposer.Propose(second)
+		for _, parent := range f.Nodes {
+			parent.Follow(f.Proposer)
+		}
+	})
+	time.Sleep(10 * time.Millisecond)
+	params.FromSeq = fork + 1
+	seen := f.subscribe(f.Nodes[0].URL, params)
+	for event := range seen {
+		if params.Cursor, params.FromSeq = event.Cursor, 0; event.Position.Seq == fork+2 {
+			break
+		}
+	}
+	var revocations []<-chan api.Event
+	if moves {
+		revocations = append(revocations, f.subscribe(nodes[1].URL, params)) // This one is live at the rollback.
+		time.Sleep(10 * time.Millisecond)
+	}
+	f.BetweenSteps(func() {
+		f.Proposer.Fork(fork)
+		f.Proposer.Propose()
+	})
+	time.Sleep(time.Second)
+	for i, events := range append(revocations, f.subscribe(nodes[1].URL, params), f.subscribe(nodes[0].URL, params)) {
+		event, whole := <-events, !moves && i == 1
+		for event.Type == api.EventHeartbeat {
+			event = <-events
+		}
+		if event.Type != api.EventRevoked || event.Incomplete == whole || whole && len(event.Receipts) != 2 {
+			f.Errorf("subscriber %d got %q with %d receipts, and incomplete: %t", i, event.Type, len(event.Receipts), event.Incomplete)
+		}
+	}
+}
+
+func (f *fixture) subscribe(url string, params api.SubscribeParams) <-chan api.Event {
+	conn, events := must(client.DialWith(f.Context(), url, client.Config{DialContext: f.DialContext})), make(chan api.Event, 1000)
+	f.Cleanup(func() { conn.Close() })
+	must(conn.Subscribe(f.Context(), params, func(event api.Event) { events <- event }))
+	return events
+}
+
+// The shop moves to the node's home and sells, and both are revoked. The sale then executes again, in the slice of its old home.
+func TestARevokedPurchaseThatExecutesInAnotherHomeIsNotCalledPending(t *testing.T) {
+	test(t, func(f *fixture) {
+		n := f.start(nil, otherKeeper).current()
+		move, sale, fork := f.move(shop, otherKeeper), f.purchase(shopper, shop), n.status().AsOf.Seq+1
+		f.eventually("a beat has just passed", func() bool { return n.status().AsOf.Seq == fork })
+		f.BetweenSteps(func() {
+			f.Proposer.LockAt(fork)
+			f.Proposer.Propose(move...)
+			f.Proposer.Propose(sale)
+			for _, parent := range f.Nodes {
+				parent.Follow(f.Proposer)
+			}
+		})
+		time.Sleep(10 * time.Millisecond)
+		ask := func(params api.PaymentParams) (answer api.Payment) {
+			params.ID = f.ID(sale)
+			if err := n.call(api.MethodPayment, params, &answer); err != nil {
+				f.Error(err)
+			}
+			return answer
+		}
+		shown, waited := ask(api.PaymentParams{}), make(chan api.Payment)
+		go func() { waited <- ask(api.PaymentParams{Wait: chain.Locked, TimeoutMS: 2000}) }()
+		time.Sleep(10 * time.Millisecond)
+		f.BetweenSteps(func() {
+			f.Proposer.Fork(fork)
+			f.Proposer.Propose(sale)
+		})
+		if answer := <-waited; answer.State != api.StateUnknown {
+			f.Errorf("a wait from before the revocation ends with %q", answer.State)
+		}
+		if answer := ask(api.PaymentParams{Cursor: shown.Cursor}); answer.State != api.StateUnknown || !answer.Revoked {
+			f.Errorf("with the cursor it is %q, and revoked: %t", answer.State, answer.Revoked)
+		}
+		if answer := ask(api.PaymentParams{}); answer.State != api.StateFinal {
+			f.Errorf("without the cursor it is %q", answer.State)
 		}
 	})
 }

@@ -38,6 +38,7 @@ type node struct {
 	chain    *replica.Sliced
 	parents  []*parent
 	dialling client.Config
+	keyrings keyrings
 	log      *slog.Logger
 	started  time.Time
 	shared   branch.SharedChecks
@@ -92,6 +93,7 @@ func newNode(config *Config, disk *store.Store, writer *replica.SlicedWriter, me
 		receipts: counter("kestrel_sliced_receipts_total", "Receipts in the partial blocks that the node has taken."),
 		lies:     counter("kestrel_relay_lies_total", "Times that a parent was caught omitting or altering something."),
 	}
+	n.keyrings = keyrings{node: n, lookUps: make(limit.Semaphore, mostLookUps), held: map[chain.Address]*keyring{}}
 	for _, url := range config.Parents {
 		n.parents = append(n.parents, &parent{url: url, dialling: make(chan struct{}, 1)})
 	}

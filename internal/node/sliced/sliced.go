@@ -29,6 +29,9 @@ import (
 // mostParents keeps a list of seeds from being taken for one of parents, each of which sends the whole stream.
 const mostParents = 4
 
+// A node with more than fewSlices is probably a hub, and writes megabytes a second.
+const fewSlices = 8
+
 // Config describes a sliced node. Its genesis needs no accounts, and nothing in its data folder is irreplaceable.
 type Config struct {
 	daemon.Settings
@@ -97,9 +100,13 @@ func (c *Config) check() error {
 }
 
 func (c *Config) open() (disk *store.Store, _ *replica.SlicedWriter, err error) {
+	open := store.Open
+	if len(c.Slices) <= fewSlices {
+		open = store.OpenSmall
+	}
 	if c.Disk != nil {
 		disk = store.New(c.Disk)
-	} else if disk, err = store.Open(c.Data, c.Genesis.Network.ID, func(found *store.Store) error { return replica.CheckSliced(c.Genesis, found, c.Slices) }); err != nil {
+	} else if disk, err = open(c.Data, c.Genesis.Network.ID, func(found *store.Store) error { return replica.CheckSliced(c.Genesis, found, c.Slices) }); err != nil {
 		return nil, nil, err
 	}
 	held, err := replica.OpenSliced(c.Genesis, disk, c.Slices, replica.Options{Retain: uint64(c.Retain / chain.SlotDuration)})

@@ -2,12 +2,16 @@ package sliced
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/client"
 	"kestrel/internal/lab/rpctest"
 	"kestrel/internal/node/rpc"
 	"kestrel/internal/state/replica"
@@ -158,6 +162,26 @@ func testGap(t *testing.T, filled bool) {
 	})
 }
 
+// Parents forget the homes of ten minutes ago only when another account moves.
+func TestANodeThatWasAwayForTenMinutesAnnouncesTheGapAndLearnsWhoHasJoined(t *testing.T) {
+	test(t, func(f *fixture) {
+		n := f.start(nil, keeper).current()
+		b := f.follow(n.URL)
+		n.stop()
+		f.execute(f.move(stranger, keeper)...)
+		time.Sleep(slicing.HistoryPartials*chain.PartialInterval + time.Second)
+		f.execute(f.move(shopper, otherKeeper)...)
+		time.Sleep(2 * time.Second)
+		n.run()
+		f.eventually("the shop is told of the gap", func() bool { return b.is(func() bool { return b.resets == 1 }) })
+		b.is(func() bool { b.resets = 0; return true })
+		b.await(f.sellFor(time.Second)...)
+		if err := n.call(api.MethodSubscribe, api.SubscribeParams{Accounts: []chain.Address{f.Address(stranger)}}, nil); err != nil {
+			f.Fatal(err)
+		}
+	})
+}
+
 func TestAShopMovesBetweenHomesWithoutLosingAReceipt(t *testing.T) {
 	test(t, func(f *fixture) {
 		old, next := f.start(nil, keeper).settled(), f.start(nil, otherKeeper).current()
@@ -231,20 +255,87 @@ func TestTheNodeLearnsOfTheEnd(t *testing.T) {
 	})
 }
 
-func TestAfterTheEndATillLearnsWhatTheSuccessorHasKept(t *testing.T) {
+// succeed ends the chain at the parents, with a successor that has some base.
+func (n *running) succeed(base func() chain.Header) {
+	n.BetweenSteps(func() {
+		successor := n.SuccessorAt(base())
+		for _, parent := range n.Nodes {
+			parent.SetHealth(true, true)
+			if err := parent.Succeed(successor); err != nil {
+				n.Fatal(err)
+			}
+		}
+	})
+	n.eventually("the node knows the successor", func() bool { return n.status().Successor != chain.Hash{} })
+}
+
+// eventsAfterEnd returns all that a node tells the shop from some partial block on.
+func (f *fixture) eventsAfterEnd(url string, from uint64) (told []string) {
+	conn := must(client.DialWith(f.Context(), url, client.Config{DialContext: f.DialContext}))
+	defer conn.Close()
+	events := make(chan api.Event, 100)
+	must(conn.Subscribe(f.Context(), api.SubscribeParams{Accounts: []chain.Address{f.Address(shop)}, FromSeq: from, AfterEnd: true}, func(e api.Event) { events <- e }))
+	for event := <-events; event.Type != api.EventEnded; event = <-events {
+		if event.Type == api.EventPartial {
+			told = append(told, fmt.Sprint(event.Position, event.Receipts))
+		}
+	}
+	return told
+}
+
+func TestAfterTheEndAShopReadsUpToTheBaseAlsoAfterARestart(t *testing.T) {
 	test(t, func(f *fixture) {
 		n := f.start(nil, keeper).current()
-		kept := must(f.client(n.URL).Await(f.Context(), f.sell(), chain.Final))
+		from := n.status().Final.Seq + 1
+		f.sellFor(time.Second)
+		var base chain.Header
+		f.BetweenSteps(func() { base = f.Proposer.Head().Header })
+		f.sellFor(time.Second) // The successor gives these up.
+		n.succeed(func() chain.Header { return base })
+		want := f.eventsAfterEnd(f.Nodes[0].URL, from)
+		for range 2 {
+			if got := f.eventsAfterEnd(n.URL, from); !slices.Equal(got, want) || len(got) != int(base.Seq-from+1) {
+				f.Fatalf("got %v, and a full node says %v", got, want)
+			}
+			n.stop()
+			n.run()
+		}
+	})
+}
+
+func TestANodeThatRestartsAfterLearningOfTheSuccessorTakesTheLockOfItsBase(t *testing.T) {
+	test(t, func(f *fixture) {
+		n := f.start(nil, keeper).current()
+		var successor *chain.Network
 		f.BetweenSteps(func() {
-			successor := f.SuccessorAt(f.Proposer.Head().Header) // which is not locked yet
+			successor = f.SuccessorAt(f.Proposer.Head().Header) // which is not locked yet
 			for _, parent := range f.Nodes {
 				parent.SetHealth(true, true)
-				if err := parent.Succeed(successor); err != nil {
+				if err := parent.Ending().Take(api.EndParams{Genesis: must(json.Marshal(successor.Genesis))}); err != nil {
 					f.Fatal(err)
 				}
 			}
 		})
 		f.eventually("the node knows the successor", func() bool { return n.status().Successor != chain.Hash{} })
+		n.stop()
+		f.BetweenSteps(func() {
+			for _, parent := range f.Nodes {
+				parent.LockBase()
+				parent.Settle()
+			}
+		})
+		n.run()
+		if time.Sleep(time.Second); n.status().Locked.Seq != successor.Parent.Base.Seq || f.metric(n.URL, "kestrel_relay_lies_total") != 0 {
+			f.Fatal("the node takes the lock of the base for a lie")
+		}
+	})
+}
+
+func TestAfterTheEndATillLearnsWhatTheSuccessorHasKept(t *testing.T) {
+	test(t, func(f *fixture) {
+		n := f.start(nil, keeper).current()
+		kept := must(f.client(n.URL).Await(f.Context(), f.sell(), chain.Final))
+		n.succeed(func() chain.Header { return f.Proposer.Head().Header }) // which is not locked yet
 		var answer api.Payment
 		if err := n.call(api.MethodPayment, api.PaymentParams{ID: kept.ID, AfterEnd: true}, &answer); err != nil || answer.State != api.StateFinal {
 			f.Fatal(answer, err)

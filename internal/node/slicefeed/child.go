@@ -121,12 +121,6 @@ func (c *child) drain(ctx context.Context) (err error) {
 		if !c.socket.Drain(socket.Allowance) {
 			return net.ErrClosed
 		}
-		if refusal := c.permit(c.Slices); refusal != nil {
-			return refusal
-		}
-		if c.halted() {
-			break
-		}
 		more, err = c.advanceInTurn(ctx)
 		if more && time.Since(c.statusAt) >= tree.Heartbeat { // A child that is catching up must still hear that its parent lives.
 			c.tellStatus(c.takePing())
@@ -157,22 +151,33 @@ func (c *child) halted() bool {
 	return true
 }
 
-// advanceInTurn is advance, but a child that is not live first waits for one of the few turns.
-func (c *child) advanceInTurn(ctx context.Context) (more bool, _ error) {
-	if c.Cursor != nil && c.Cursor.Head()+liveWindow < c.Replica.Tip(chain.Provisional).Seq {
-		for !c.history.Acquire(ctx, tree.Heartbeat) {
-			if ctx.Err() != nil || c.socket.Backlog() > socket.Allowance {
-				return true, ctx.Err()
-			}
-			c.tellStatus(c.takePing())
-		}
-		defer c.history.Release()
+// advanceInTurn is advance, but a child that is not live first waits for one of the few turns, and then takes as many steps as fit in it.
+// Passing a turn on costs as much as a step.
+func (c *child) advanceInTurn(ctx context.Context) (more bool, err error) {
+	if c.Cursor == nil || c.Cursor.Head()+liveWindow >= c.Replica.Tip(chain.Provisional).Seq {
+		return c.advance(ctx)
 	}
-	return c.advance(ctx)
+	for !c.history.Acquire(ctx, tree.Heartbeat) {
+		if ctx.Err() != nil || c.socket.Backlog() > socket.Allowance {
+			return true, ctx.Err()
+		}
+		c.tellStatus(c.takePing())
+	}
+	defer c.history.Release()
+	for began := time.Now(); ; {
+		if more, err = c.advance(ctx); !more || err != nil || time.Since(began) >= longestTurn || c.socket.Backlog() > socket.Allowance {
+			return more, err
+		}
+	}
 }
 
 // advance takes one step, and reports whether there was one. Finality and revocation need no message.
 func (c *child) advance(ctx context.Context) (more bool, _ error) {
+	if refusal := c.permit(c.Slices); refusal != nil {
+		return false, refusal
+	} else if c.halted() {
+		return false, nil
+	}
 	if c.Cursor == nil {
 		return c.begin(ctx, false)
 	}

@@ -47,6 +47,8 @@ const (
 	retryHint       = time.Second
 	// A partial block within liveWindow of the head is still in memory. Older ones are read back and cut again.
 	liveWindow = 12
+	// longestTurn is when a child that is catching up begins no further step, and queues again.
+	longestTurn = 5 * time.Millisecond
 )
 
 // A Server feeds children. Each pulls the chain at its own pace, so what a slow one lacks waits in the replica, not in a queue.

@@ -15,6 +15,7 @@ type filter struct {
 	accounts map[chain.Address]struct{} // if not nil, the only test
 	share    api.Share                  // otherwise this; Of is 0 for no receipts
 	payers   bool                       // the share is of both ends of a leg
+	spread   []chain.Address            // as in api.SubscribeParams
 	signed   bool
 	compact  bool // as the subscriber is
 	// endings marks the accounts' last bytes. It spares a scan nearly all its look-ups.
@@ -39,17 +40,19 @@ func newFilter(p *api.SubscribeParams, of *Subscriber) (*filter, *api.Error) {
 		return nil, api.Errorf(api.CodeInvalidParams, "give accounts or a share, not both")
 	case p.Share != nil && p.Share.Index >= p.Share.Of:
 		return nil, api.Errorf(api.CodeInvalidParams, "a share's index is below its count")
+	case len(p.Spread) > api.MaxSpread || len(p.Spread) > 0 && p.Share == nil:
+		return nil, api.Errorf(api.CodeInvalidParams, "spread goes with a share, and has at most %d accounts", api.MaxSpread)
 	case p.NoReceipts, p.Accounts != nil && len(p.Accounts) == 0:
 		p.Accounts = nil
 	case len(p.Accounts) > 0:
 		p.Accounts = Distinct(p.Accounts)
 		f.accounts = make(map[chain.Address]struct{}, len(p.Accounts))
 	case p.Share != nil:
-		f.share, f.payers = *p.Share, p.Payers
+		f.share, f.payers, f.spread = *p.Share, p.Payers, Distinct(p.Spread)
 	default:
 		f.share.Of = 1
 	}
-	description := fmt.Append(nil, f.share, f.payers, f.signed, f.compact)
+	description := fmt.Append(nil, f.share, f.payers, f.spread, f.signed, f.compact)
 	for _, account := range p.Accounts {
 		f.accounts[account], f.endings[account[len(account)-1]] = struct{}{}, true
 		description = append(description, account[:]...)
@@ -67,7 +70,7 @@ func Distinct(accounts []chain.Address) []chain.Address {
 }
 
 func (f *filter) weight() int {
-	if f.share.Of > 1 {
+	if f.share.Of > 1 || len(f.spread) > 0 {
 		return shareWeight
 	}
 	return len(f.accounts)
@@ -102,7 +105,8 @@ func (f *filter) keeps(r *chain.Receipt) bool {
 
 func (f *filter) keepsLeg(from, to *chain.Address) bool {
 	if f.accounts == nil {
-		return api.ShareOf(*to, f.share.Of) == f.share.Index || f.payers && api.ShareOf(*from, f.share.Of) == f.share.Index
+		return api.ShareOf(*to, f.share.Of) == f.share.Index && !slices.Contains(f.spread, *to) ||
+			f.payers && (api.ShareOf(*from, f.share.Of) == f.share.Index || slices.Contains(f.spread, *from))
 	}
 	return f.follows(from) || f.follows(to)
 }

@@ -38,3 +38,17 @@ func TestRepeatedAccountsMakeTheFilterOfTheDistinctOnes(t *testing.T) {
 		t.Errorf("a filter that is charged for %d accounts has room for %d", repeated.weight(), cap(params.Accounts))
 	}
 }
+
+func TestASpreadAccountBringsItsShareNoReceipts(t *testing.T) {
+	fee, own, other := chain.Address{1}, chain.Address{2}, chain.Address{19: 1}
+	frame := new(chain.Frame)
+	for _, ends := range [][2]chain.Address{{other, fee}, {other, own}, {own, fee}, {fee, other}} {
+		frame.Receipts = append(frame.Receipts, chain.Receipt{Purchase: chain.Purchase{Payer: ends[0], Payee: ends[1]}})
+	}
+	for payers, want := range map[bool][]match{false: {{frame, 1}}, true: {{frame, 1}, {frame, 2}, {frame, 3}}} {
+		f, _ := newFilter(&api.SubscribeParams{Share: &api.Share{Of: 2}, Payers: payers, Spread: []chain.Address{fee}}, new(Subscriber))
+		if frames := []*chain.Frame{frame}; !slices.Equal(f.scan(frames), want) || !slices.Equal(payeesOf(frames).in(f), want) {
+			t.Errorf("with payers %v it keeps %v", payers, f.scan(frames))
+		}
+	}
+}

@@ -129,6 +129,10 @@ func (h *Hub) serve(a *audience, n *notice, body []byte) {
 			h.evict(member, n.event.Stale)
 			continue
 		}
+		if own := member.qualify(n); own != n {
+			member.send(own, own.body(a.filter, a.matches()), len(a.hits) > 0)
+			continue
+		}
 		if body == nil {
 			body = n.body(a.filter, a.matches())
 		}

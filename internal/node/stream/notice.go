@@ -48,7 +48,7 @@ func (n *notice) then(step *replica.Step, stale bool) *notice {
 	}}
 	switch step.Type {
 	case api.EventPartial:
-		next.frames, next.event.Header = []*chain.Frame{step.Frame}, &step.Frame.Header
+		next.frames, next.event.Header, next.event.Slot = []*chain.Frame{step.Frame}, &step.Frame.Header, step.Frame.Header.Slot
 	case api.EventLocked, api.EventFinal:
 		next.head = n.head
 	default:

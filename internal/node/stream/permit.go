@@ -1,6 +1,9 @@
 package stream
 
-import "kestrel/api"
+import (
+	"kestrel/api"
+	"kestrel/chain"
+)
 
 // permitInterval is how many notices a subscription without receipts goes between two checks of its permit: a few seconds' worth.
 const permitInterval = 64
@@ -34,4 +37,28 @@ func (s *Subscription) checkPermit(n *notice, due bool) *api.Error {
 		return nil
 	}
 	return s.permit()
+}
+
+// qualify returns the notice, or for a revocation of which the node may not hold all the subscription's receipts, one that says so.
+func (s *Subscription) qualify(n *notice) *notice {
+	if s.covers == nil || n.event.Type != api.EventRevoked || s.covers(n.event.Position.Seq+1) == nil && !s.movesIn(n.frames) {
+		return n
+	}
+	own := &notice{event: n.event, frames: n.frames, head: n.head, at: n.at, backlog: n.backlog}
+	own.event.Incomplete = true
+	return own
+}
+
+// movesIn reports whether one of the accounts may have changed its home in time for one of some partial blocks.
+func (s *Subscription) movesIn(frames []*chain.Frame) bool {
+	for _, frame := range frames[:max(len(frames)-1, 0)] {
+		for i := range frame.Receipts {
+			if mover, moves := frame.Receipts[i].Mover(); moves {
+				if _, followed := s.accounts[mover]; followed {
+					return true
+				}
+			}
+		}
+	}
+	return false
 }

@@ -82,6 +82,12 @@ func Seen(p *api.SubscribeParams) uint64 {
 	return max(p.FromSeq, 1) - 1
 }
 
+// OnOtherBranch reports whether a subscription's cursor is ahead of the shown chain or beside it, and not merely older than the history.
+func (h *Hub) OnOtherBranch(p *api.SubscribeParams) bool {
+	cursor, err := replica.ParseCursor(string(unmarked(p.Cursor)))
+	return err == nil && cursor.Head() >= h.config.Replica.Tips().Oldest && h.config.Feed.Lacks(cursor)
+}
+
 func (h *Hub) startOf(p *api.SubscribeParams) (replica.Cursor, chain.Position, error) {
 	switch {
 	case p.Cursor != "":

@@ -153,7 +153,7 @@ func (s *Subscription) step(c *convoy) bool {
 	if len(matches)*encode.ReceiptSize > socket.Allowance && (hub.config.Backlogs.Exhausted() || s.subscriber.socket.Rationed()) {
 		return false
 	}
-	s.tell(n, matches)
+	s.tell(s.qualify(n), matches)
 	s.cursor = step.Cursor
 	return true
 }

@@ -2,7 +2,6 @@ package transit
 
 import (
 	"hash/maphash"
-	"maps"
 	"sync"
 
 	"kestrel/api"
@@ -28,11 +27,9 @@ type Sends struct {
 type sendShard struct {
 	mu sync.Mutex
 	// open goes by a hash. A collision could only turn a refusal into a doubt.
-	open map[uint64]openSends
+	open sendTable
 	// overflow holds the sends that did not fit.
 	overflow openSends
-	// swept is the final slot at which open was last cleared of what is over.
-	swept chain.Slot
 	// unheard has the transfers of which a send got no answer. They never expire, so a lane takes such a send whenever it arrives.
 	unheard *bloomFilter
 }
@@ -127,7 +124,7 @@ func (s *Sends) IsOpen(payment *chain.Payment) bool {
 	final := s.Final()
 	shard.mu.Lock()
 	defer shard.mu.Unlock()
-	return shard.open[key].and(shard.overflow).mayExecuteAfter(final) || payment.Transfer != nil && shard.unheard.has(key)
+	return shard.open.get(key).and(shard.overflow).mayExecuteAfter(final) || payment.Transfer != nil && shard.unheard.has(key)
 }
 
 func (o openSends) mayExecuteAfter(slot chain.Slot) bool { return o.unanswered > 0 || o.until > slot }
@@ -139,17 +136,11 @@ func (o openSends) and(more openSends) openSends {
 func (h *sendShard) begin(key uint64, final chain.Slot) (earlier openSends, fitted bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.open == nil {
-		h.open = map[uint64]openSends{}
-	}
-	if final != h.swept {
-		h.swept = final
-		maps.DeleteFunc(h.open, func(_ uint64, o openSends) bool { return !o.mayExecuteAfter(final) })
-	}
-	own, known := h.open[key]
-	earlier, fitted = own.and(h.overflow), known || len(h.open) < mostInShard
+	h.open.tidy(final)
+	own := h.open.get(key)
+	earlier, fitted = own.and(h.overflow), own != openSends{} || h.open.held < mostInShard
 	if fitted {
-		h.open[key] = own.and(openSends{unanswered: 1})
+		h.open.set(key, own.and(openSends{unanswered: 1}))
 	} else {
 		h.overflow.unanswered++
 	}
@@ -160,16 +151,13 @@ func (h *sendShard) begin(key uint64, final chain.Slot) (earlier openSends, fitt
 func (h *sendShard) end(key uint64, fitted bool, until chain.Slot) (others openSends) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	own, answered := h.open[key], openSends{-1, until}
+	own, answered := h.open.get(key), openSends{-1, until}
 	others = own.and(h.overflow)
 	others.unanswered--
-	switch own = own.and(answered); {
-	case !fitted:
+	if fitted {
+		h.open.set(key, own.and(answered))
+	} else {
 		h.overflow = h.overflow.and(answered)
-	case own == openSends{}:
-		delete(h.open, key)
-	default:
-		h.open[key] = own
 	}
 	return others
 }

@@ -25,8 +25,26 @@ const (
 	SubmitTimeout = ForwardTimeout + ForwardSweep + 250*time.Millisecond
 )
 
+// WalletTimeout is how long a node lets a wallet wait for a payment that it has passed on. It leaves a round trip before
+// the libraries take the node for dead. A table may wait longer, for a client whose burst is still being answered.
+const WalletTimeout = 1350 * time.Millisecond
+
 // A Reply takes a lane's acceptance, or an error. It does not block.
 type Reply func(api.Acceptance, *api.Error)
+
+// Within returns a Reply that stands in for r. If that is not called in time, r is told that the outcome is unknown.
+func (r Reply) Within(patience time.Duration) Reply {
+	overdue := time.AfterFunc(patience, r.giveUp)
+	return func(acceptance api.Acceptance, err *api.Error) {
+		if overdue.Stop() {
+			r(acceptance, err)
+		}
+	}
+}
+
+func (r Reply) giveUp() {
+	r(api.Acceptance{}, api.Errorf(api.CodeOutcomeUnknown, "the payment was passed on, but no answer came back"))
+}
 
 // A Table holds replies under the keys that their answers will name. It is safe for concurrent use.
 type Table[Key comparable] struct {
@@ -114,7 +132,7 @@ func (t *Table[Key]) giveUp(lost func(entry) bool) (left int) {
 	left = len(t.waiting)
 	t.mu.Unlock()
 	for _, reply := range replies {
-		reply(api.Acceptance{}, api.Errorf(api.CodeOutcomeUnknown, "the payment was passed on, but no answer came back"))
+		reply.giveUp()
 	}
 	return left
 }

@@ -19,7 +19,7 @@ const (
 	bodyLinger = 25 * time.Millisecond
 	// maxUnverified bounds the payments that wait. A sub-block beyond it is
 	// dropped, and fetched again if a partial block names it.
-	maxUnverified = 4 * chain.ProposedPayments
+	maxUnverified = chain.MaxPartialPayments
 )
 
 // bodies checks other lanes' sub-blocks on their way to the core.

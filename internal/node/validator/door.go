@@ -6,6 +6,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/node/screen"
 	"kestrel/internal/protocol/admission"
 	"kestrel/internal/protocol/health"
 	"kestrel/internal/protocol/lane"
@@ -24,10 +25,12 @@ type door struct {
 	admission.Door
 	*batcher[admission.Caller]
 	node *node
+	// gate is nil unless the operator screens the lane.
+	gate *screen.Gate
 }
 
 func newDoor(n *node) *door {
-	d := &door{node: n}
+	d := &door{node: n, gate: n.Screen.Open(n.daemon.Metrics, n.Log)}
 	d.batcher = newBatcher(maxAtDoor, doorLinger, d.verify)
 	d.Now, d.Check = n.coarse, func(c admission.Caller) bool { return d.add(c, c.Payment.Signatures()) }
 	return d
@@ -37,12 +40,16 @@ func (d *door) enter(payment *chain.Payment, reply func(api.Acceptance, *api.Err
 	d.Enter(admission.Caller{Payment: payment, Reply: reply}, d.node.currentView().AcceptUntil, d.wait())
 }
 
-func (d *door) verify(batch *chain.Batch, callers []admission.Caller) {
+func paymentsOf(callers []admission.Caller) []*chain.Payment {
 	payments := make([]*chain.Payment, len(callers))
 	for i := range callers {
 		payments[i] = callers[i].Payment
 	}
-	signed := callers[:0]
+	return payments
+}
+
+func (d *door) verify(batch *chain.Batch, callers []admission.Caller) {
+	payments, signed := paymentsOf(callers), callers[:0]
 	for i, good := range lane.VerifyPayments(batch, payments) {
 		if callers[i].Payment = payments[i]; good {
 			signed = append(signed, callers[i])
@@ -50,7 +57,7 @@ func (d *door) verify(batch *chain.Batch, callers []admission.Caller) {
 			d.Answer(callers[i], admission.Answer{Refusal: api.Refusef(api.CodeBadSignature, "the payer did not sign this payment")})
 		}
 	}
-	d.offer(signed)
+	d.screen(signed)
 }
 
 // offer has the loop give payments to the lane. If the loop is stuck, it refuses them instead.
@@ -61,12 +68,14 @@ func (d *door) offer(signed []admission.Caller) {
 			d.Answer(c, admission.Answer{Refusal: admission.CutOff()})
 		}
 	})
+	payments, answers := paymentsOf(signed), make([]admission.Answer, 0, len(signed))
 	offer := func() {
 		defer cancel()
 		if !callOff() {
 			return
 		}
-		answered, answers := signed[:0], make([]admission.Answer, 0, len(signed))
+		d.node.core.Lane().Foresee(payments)
+		answered := signed[:0]
 		for _, c := range signed {
 			refusal, soon := d.node.refuseRemoval(c.Payment)
 			if refusal == nil {
@@ -126,7 +135,7 @@ func (n *node) nextNonce(ctx context.Context, account chain.Address) uint64 {
 	ctx, cancel := context.WithTimeout(ctx, stuckAfter)
 	defer cancel()
 	answer := make(chan uint64, 1)
-	n.postUntil(ctx.Done(), func() { answer <- n.core.NextNonce(account) })
+	n.postUntil(ctx.Done(), func() { answer <- n.core.Lane().NextNonce(account) })
 	select {
 	case nonce := <-answer:
 		return nonce

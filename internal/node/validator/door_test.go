@@ -154,7 +154,7 @@ func TestTheHintThatTheDoorFindsReachesThePeers(t *testing.T) {
 
 // stoppedDoor returns a door whose clock the test sets, and whose workers do not run. Its lane is open until the given time.
 func stoppedDoor(now *time.Duration, acceptUntil time.Duration) *door {
-	n := &node{coarse: func() time.Duration { return *now }}
+	n := &node{coarse: func() time.Duration { return *now }, daemon: new(daemon.Daemon)}
 	n.latest.Store(&publication{view: consensus.View{AcceptUntil: acceptUntil}})
 	return newDoor(n)
 }

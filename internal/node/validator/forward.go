@@ -41,6 +41,13 @@ type forwardHost interface {
 	Submit(*chain.Payment, func(api.Acceptance, *api.Error))
 }
 
+// forwardedTo is a validator as it takes the payments that other nodes pass on.
+type forwardedTo struct{ *node }
+
+func (f forwardedTo) Submit(payment *chain.Payment, reply func(api.Acceptance, *api.Error)) {
+	f.node.Submit(payment, f.daemon.SendLog.Watch(payment, true, reply))
+}
+
 func (n *node) hears(v chain.Validator) bool { return n.currentView().Live[v] }
 
 func (n *node) checkForwarded(payment *chain.Payment) *api.Error {

@@ -21,7 +21,8 @@ func (n *node) dueChange(payment *chain.Payment) *chain.SetValidators {
 }
 
 // sealingPatience is how long a lane puts a change off while no seal comes, before it refuses that.
-const sealingPatience = 20 * time.Second
+// silencePatience takes its place if too few validators are in touch, as they also are just after a pause of a host.
+const sealingPatience, silencePatience = 20 * time.Second, 3 * time.Second
 
 // A sealingPause is what a lane knows of a pause that has put a change off.
 type sealingPause struct {
@@ -31,11 +32,11 @@ type sealingPause struct {
 }
 
 // awaitsSeal reports whether a pause is so recent that a handover or a seal may just be on its way. It runs on the loop.
-func (n *node) awaitsSeal() bool {
+func (n *node) awaitsSeal(patience time.Duration) bool {
 	if sealed := n.replica.Seals().Block(); n.sealingPause == nil || n.sealingPause.sealed != sealed {
 		n.sealingPause = &sealingPause{sealed, n.steady()}
 	}
-	return n.steady()-n.sealingPause.since < sealingPatience
+	return n.steady()-n.sealingPause.since < patience
 }
 
 // refuseEndOfSealing refuses a change of validators while too few of the present ones can hand over. Those who can also seal, so it goes by the seals,
@@ -45,7 +46,7 @@ func (n *node) refuseEndOfSealing(payment *chain.Payment) *api.Error {
 	if change == nil || change.AllowHalt || change.EndSealing || !change.Protocol.Rules().Seals {
 		return nil
 	}
-	why, live := n.replica.Seals().Paused(), 0
+	why, patience, live := n.replica.Seals().Paused(), sealingPatience, 0
 	for _, v := range present.Voters() {
 		if v == n.self || n.Live(v) {
 			live++
@@ -53,11 +54,13 @@ func (n *node) refuseEndOfSealing(payment *chain.Payment) *api.Error {
 	}
 	if live < present.Supermajority() {
 		why = fmt.Sprintf("only %d of the %d validators are in touch, and %d must hand over", live, present.Members(), present.Supermajority())
-	} else if why != "" && n.awaitsSeal() {
-		return api.Refusef(api.CodeOverloaded, "the change waits for sealing to go on: %s", why).After(rereadingHold)
+		patience = silencePatience
 	}
 	if why == "" {
 		return nil
+	}
+	if n.awaitsSeal(patience) {
+		return api.Refusef(api.CodeOverloaded, "the change waits for sealing to go on: %s", why).After(rereadingHold)
 	}
 	flag := "--end-sealing"
 	if !present.Protocol.Rules().NamesEndOfSealing {

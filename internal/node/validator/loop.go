@@ -15,7 +15,7 @@ const leaveLimit = 2 * time.Second
 
 // newPace returns a meter for a stage that executes payments.
 func newPace() health.Meter {
-	return health.Meter{Memory: chain.SlotDuration, Sample: chain.ProposedPayments / 4}
+	return health.Meter{Memory: chain.SlotDuration, Sample: health.ExecutionSample}
 }
 
 // loop drives the core until it has left after stop, or the node has failed.
@@ -43,7 +43,7 @@ func (n *node) loop(stop <-chan struct{}, disk *disk) error {
 		began, before := n.steady(), n.currentView()
 		n.handle(first)
 		n.door.observe(health.Slower(&pace, n.speculation.pace.Load()))
-		n.chores.assign(n.core.Replica.Chore())
+		n.chores.Assign(n.core.Replica.Chore())
 		wake := n.core.Advance()
 		n.speculation.wake()
 		n.calls.stepDue = max(wake, began)
@@ -82,7 +82,7 @@ func (n *node) publish() {
 	n.bodies.follow(view)
 	n.sealing.followLoop()
 	n.progress.follow(view)
-	n.chores.urgent.Store(view.AwaitsRoot)
+	n.chores.Hurry(view.AwaitsRoot)
 }
 
 // traceStep notes the partial blocks that a turn of the loop has added.

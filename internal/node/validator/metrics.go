@@ -61,7 +61,7 @@ func (n *node) register(registry *prometheus.Registry) {
 		func(c env.Counts) uint64 { return c.Proposed })
 	counter("failovers_total", "Times that this validator campaigned to replace a lost proposer.",
 		func(c env.Counts) uint64 { return c.Failovers })
-	counter("revoked_partials_total", "Partial blocks removed from this validator's log.",
+	counter("revoked_partials_total", "Partial blocks that this validator had shown, and has revoked.",
 		func(c env.Counts) uint64 { return c.Revoked })
 	counter("fetched_partials_total", "Partial blocks taken on a certificate while catching up.",
 		func(c env.Counts) uint64 { return c.Fetched })

@@ -274,6 +274,7 @@ func TestALaneRefusesAChangeThatWouldEndSealingUnlessTheActSaysSo(t *testing.T) 
 		"two of three, since a moment": {validators: 3, hasty: true, refused: true},
 		"two of four can":              {validators: 4, forgets: true, refused: true},
 		"the third is on its way":      {validators: 4, forgets: true, returns: true},
+		"the third is back at once":    {validators: 3, hasty: true, returns: true},
 		"the act says so":              {validators: 3, endSealing: true},
 	} {
 		memnet.Run(t, name, func(t *testing.T) {
@@ -302,7 +303,9 @@ func TestALaneRefusesAChangeThatWouldEndSealingUnlessTheActSaysSo(t *testing.T) 
 				submitted <- err
 			}()
 			if c.returns {
-				time.Sleep(sealingPatience / 2)
+				if time.Sleep(100 * time.Millisecond); !c.hasty {
+					time.Sleep(sealingPatience / 2)
+				}
 				n.start(2)
 			}
 			if err := <-submitted; (err != nil) != c.refused || c.refused && !strings.Contains(err.Error(), "would end sealing") {

@@ -19,15 +19,16 @@ import (
 	"kestrel/chain"
 	"kestrel/internal/node/anchor"
 	"kestrel/internal/node/backfill"
+	"kestrel/internal/node/chores"
 	"kestrel/internal/node/daemon"
 	"kestrel/internal/node/monitor"
 	"kestrel/internal/node/parallel"
 	"kestrel/internal/node/relay"
 	"kestrel/internal/node/rpc"
+	"kestrel/internal/node/screen"
 	"kestrel/internal/protocol/admission"
 	"kestrel/internal/protocol/chaintime"
 	"kestrel/internal/protocol/consensus"
-	"kestrel/internal/protocol/mempool"
 	"kestrel/internal/protocol/seal"
 	"kestrel/internal/protocol/wire"
 	"kestrel/internal/state/replica"
@@ -69,6 +70,8 @@ type Config struct {
 	RuntimeDir string
 	// RecordPrefix begins the names of the files in which a validator without an anchor notes how far it has locked and pledged. It is outside the data folder, or empty for none.
 	RecordPrefix string
+	// Screen keeps payments out of this validator's lane.
+	Screen screen.Screen
 	// Clock is the operating system's if it is nil.
 	Clock HostClock
 }
@@ -124,7 +127,7 @@ type node struct {
 	marker   markerKeeper
 
 	bodies      *bodies
-	chores      *chores
+	chores      *chores.Worker
 	speculation *speculation
 	door        *door
 	forward     *forwarder
@@ -237,7 +240,7 @@ func (n *node) serve(stop context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	n.done, n.backfill = ctx.Done(), n.newBackfill()
 	n.relays = relay.NewServer(relay.ServerConfig{
-		Genesis: n.Genesis, Replica: n.replica, Health: n.Health, Submit: n.Submit, Allowed: n.RelayTo, Trusted: n.Trusted,
+		Genesis: n.Genesis, Replica: n.replica, Health: n.Health, Submit: forwardedTo{n}.Submit, Allowed: n.RelayTo, Trusted: n.Trusted,
 		Net: n.Net, Log: n.Log, Metrics: n.daemon.Metrics,
 	})
 	group.Go(func() error {
@@ -270,7 +273,7 @@ func (n *node) serve(stop context.Context) error {
 // run starts the goroutines of a validator that has a seat, and is its loop.
 func (n *node) run(ctx, stop context.Context, group *errgroup.Group) (err error) {
 	n.Log.Info("validator started", "build", version.Current().String(), "index", n.self, "chain", n.Genesis.Network.ID, "block", n.replica.Tips().Final.Block)
-	n.bodies, n.door, n.forward, n.chores = newBodies(n), newDoor(n), newForwarder(n), newChores(func() { n.post(func() {}) })
+	n.bodies, n.door, n.forward, n.chores = newBodies(n), newDoor(n), newForwarder(forwardedTo{n}), chores.NewWorker(func() { n.post(func() {}) })
 	n.speculation = newSpeculation(&n.core.Replica.Speculator)
 	linked, network := make(chan struct{}), n.core.Network
 	_, key, _ := n.keys.seatIn(network.Committee)
@@ -295,9 +298,10 @@ func (n *node) run(ctx, stop context.Context, group *errgroup.Group) (err error)
 	n.running.Store(true)
 
 	group.Go(func() error { n.bodies.run(ctx); return nil })
-	group.Go(func() error { n.chores.run(ctx); return nil })
+	group.Go(func() error { n.chores.Run(ctx); return nil })
 	group.Go(func() error { n.speculation.run(ctx, n.steady); return nil })
 	group.Go(func() error { n.door.run(ctx); return nil })
+	group.Go(func() error { n.door.gate.Run(ctx); return nil })
 	group.Go(func() error { n.pulse(ctx); return nil })
 	group.Go(func() error { n.stalls.run(ctx, n.steady); return nil })
 	group.Go(func() error { n.forward.run(ctx); return nil })
@@ -354,13 +358,8 @@ func (n *node) receive(from chain.Validator, data []byte) {
 		}
 		return
 	}
-	var message consensus.Message
-	var sub *chain.SubBlock
-	arrived, network := n.steady(), n.replica.Network()
-	data, err := mempool.Relay(network, n.self, from, data, n)
-	if err == nil {
-		message, sub, err = consensus.Decode(network, from, data)
-	}
+	arrived := n.steady()
+	message, sub, err := consensus.DecodeAndRelay(n.replica.Network(), n.self, from, data, n)
 	if err == nil {
 		consensus.Prepare(n.replica, message)
 	}

@@ -8,7 +8,6 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/protocol/lane"
-	"kestrel/internal/state/ledger"
 )
 
 // A block has passed every check that needs no other block.
@@ -21,8 +20,6 @@ type partial struct {
 	chain.Whole
 	// receipts are those of the sub-blocks' payments, with the outcomes that the header signs.
 	receipts []chain.Receipt
-	// parties are found just before the block is executed.
-	parties []ledger.Parties
 }
 
 // authenticate without bodies leaves each partial block's Whole with only its header.

@@ -2,6 +2,8 @@ package verify
 
 import (
 	"context"
+	"errors"
+	"reflect"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -10,6 +12,8 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/state/replica"
 )
 
 func TestNodesAreAskedForTheirOwnSubBlocksAndOneFullBlockAtATime(t *testing.T) {
@@ -46,4 +50,36 @@ func TestARateLimitIsWaitedOut(t *testing.T) {
 			t.Error(err)
 		}
 	})
+}
+
+// The headers claim full partial blocks, whose receipts or sub-blocks each fill an answer.
+func TestABlockThatIsTooLargeForOneAnswerComesInPieces(t *testing.T) {
+	network := chaintest.NewNetworkIn(chain.LatestProtocol, 3, 2, 1000)
+	node := network.NewNode(replica.Options{})
+	node.Seal(false, nil, network.Signed(network.Purchase(0, 1, 1))...)
+	last := node.Seal(true, nil, network.Signed(network.Purchase(0, 1, 2))...)
+	node.LockAt(node.Seal(false, nil).Seq)
+	inflated := func(params api.BlockParams) (api.Block, error) {
+		block, err := node.Block(params)
+		for i := range block.Partials {
+			block.Partials[i].Header.Count = chain.MaxPartialPayments
+		}
+		return block, err
+	}
+	everything := api.BlockParams{Number: last.Block, Receipts: true, SubBlocks: true}
+	got, err := Remote(func(_ context.Context, params api.BlockParams) (api.Block, error) {
+		block, err := inflated(params)
+		pieces := 0
+		for _, partial := range block.Partials {
+			pieces += len(partial.Receipts) + len(partial.SubBlocks)
+		}
+		if pieces > 1 {
+			return api.Block{}, errors.New("the answer is too large")
+		}
+		return block, err
+	}, last.Block)(t.Context(), everything)
+	want, failure := inflated(everything)
+	if check(t, errors.Join(err, failure)); len(got.Partials) != 2 || !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v, want %+v", got, want)
+	}
 }

@@ -166,7 +166,7 @@ func (r *replay) run(ctx context.Context, last uint64) error {
 	var opening chain.Amount
 	if r.ledger != nil {
 		r.ledger.Spread(parallel.For)
-		opening = r.ledger.Total()
+		r.head, opening = r.ledger.Base(), r.ledger.Total()
 	}
 	bodies := r.summary.Bodies
 	for number, fetched := r.summary.First, r.summary.First-1; number <= last; number++ {
@@ -187,6 +187,7 @@ func (r *replay) run(ctx context.Context, last uint64) error {
 			return fmt.Errorf("block %d: %w", number, err)
 		}
 	}
+	r.settle(r.parent)
 	return falsehood(r.checkTotal(opening))
 }
 
@@ -251,6 +252,9 @@ type replay struct {
 	// The rest is unset without the ledger from before the first block.
 	ledger *ledger.Ledger
 	homes  *slicing.Directory
+	// head is the layer that closes the last block. It is merged while the next executes, which holds executing.
+	head      *ledger.Layer
+	executing sync.Mutex
 	// ancestors covers the partial blocks before the parent.
 	ancestors chain.Accumulator
 	// roots holds the state roots that no header has signed yet, by block.
@@ -258,57 +262,90 @@ type replay struct {
 }
 
 func (r *replay) apply(b *block) (err error) {
-	var layer *ledger.Layer
-	if r.ledger != nil {
-		layer = r.ledger.Base()
-		parallel.For(len(b.partials), func(i int) { b.partials[i].parties = r.ledger.Resolve(nil, b.partials[i].receipts) })
+	summary, signed, head := r.summary, r.parent, r.head
+	parallel.For(2, func(job int) {
+		if job == 0 {
+			head, err = r.applyPartials(b, &summary)
+		} else {
+			r.settle(signed)
+		}
+	})
+	if head != nil {
+		err = r.checkRoots(b, signed, &summary)
+		r.head, summary.Supply = head, head.Governance().Supply
 	}
-	summary := r.summary
+	if err == nil {
+		summary.Last, summary.Certificates = r.parent.Position(), summary.Certificates+b.certificates
+		r.summary = summary
+	}
+	return err
+}
+
+// applyPartials checks all but the state roots. It returns the last layer, or nil after an error or without a ledger.
+func (r *replay) applyPartials(b *block, summary *Summary) (layer *ledger.Layer, err error) {
+	layer = r.head
 	for i := range b.partials {
 		p := &b.partials[i]
 		if err := r.checkPlace(&p.Whole); err != nil {
-			return err
+			return nil, err
 		}
 		if layer != nil {
-			if layer, err = r.execute(layer, p, &summary); err != nil {
-				return err
+			if layer, err = r.execute(layer, p); err != nil {
+				return nil, err
 			}
 		}
 		summary.SubBlocks, summary.Payments = summary.SubBlocks+len(p.SubBlocks), summary.Payments+len(p.receipts)
 		summary.countMoney(p.receipts)
 		r.parent = new(p.Partial)
 	}
-	if layer != nil {
-		r.ledger.Finalize(layer)
-		r.roots[r.parent.Block], _ = r.ledger.Root(r.parent.Hash)
-		summary.Supply = layer.Governance().Supply
+	return layer, nil
+}
+
+// settle merges the head, which has this header, and computes its root. The next block may execute meanwhile.
+func (r *replay) settle(closing *chain.Partial) {
+	if r.head == nil || r.head == r.ledger.Base() {
+		return
 	}
-	summary.Last, summary.Certificates = r.parent.Position(), summary.Certificates+b.certificates
-	r.summary = summary
+	for done := false; !done; {
+		done = r.ledger.Merge(r.head, &r.executing)
+	}
+	r.ledger.Close()
+	r.ledger.Forget()
+	r.roots[closing.Block], _ = r.ledger.Root(closing.Hash)
+}
+
+// checkRoots checks those that a block signs, once the blocks before it are settled.
+func (r *replay) checkRoots(b *block, parent *chain.Partial, summary *Summary) error {
+	for i := range b.partials {
+		p := &b.partials[i]
+		if p.StateBlock > parent.StateBlock {
+			if p.StateRoot != r.roots[p.StateBlock] {
+				return fmt.Errorf("partial block %d signs a false state root for block %d", p.Seq, p.StateBlock)
+			}
+			if delete(r.roots, p.StateBlock); p.StateBlock >= summary.First {
+				summary.StateRoots++
+			}
+		}
+		parent = &p.Partial
+	}
 	return nil
 }
 
 // execute checks all that takes the state after a partial block's parent.
-func (r *replay) execute(parent *ledger.Layer, p *partial, summary *Summary) (*ledger.Layer, error) {
+func (r *replay) execute(parent *ledger.Layer, p *partial) (*ledger.Layer, error) {
 	if r.ancestors = r.ancestors.With(r.parent.Hash); p.Ancestors != r.ancestors.Root() {
 		return nil, fmt.Errorf("partial block %d signs false ancestors", p.Seq)
-	}
-	if p.StateBlock > r.parent.StateBlock {
-		if p.StateRoot != r.roots[p.StateBlock] {
-			return nil, fmt.Errorf("partial block %d signs a false state root for block %d", p.Seq, p.StateBlock)
-		}
-		if delete(r.roots, p.StateBlock); p.StateBlock >= summary.First {
-			summary.StateRoots++
-		}
 	}
 	if err := r.checkEpoch(parent.Governance(), &p.Header); err != nil {
 		return nil, err
 	}
+	r.executing.Lock()
+	defer r.executing.Unlock()
 	committee := r.Network.CommitteeOf(p.Term.Epoch())
 	if err := p.CheckCommitments(p.receipts, committee.Version()); err != nil {
 		return nil, err
 	}
-	layer, err := r.ledger.After(chain.Past{Ancestors: r.ancestors, Parent: r.Network.Parent}).Verify(parent, committee, p.Slot, p.receipts, p.parties)
+	layer, err := r.ledger.After(chain.Past{Ancestors: r.ancestors, Parent: r.Network.Parent}).Verify(parent, committee, p.Slot, p.receipts, nil)
 	if err != nil {
 		return nil, fmt.Errorf("executing partial block %d does not give its receipts root: %w", p.Seq, err)
 	}

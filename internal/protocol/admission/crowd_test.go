@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kestrel/api"
+	"kestrel/chain"
 	"kestrel/internal/protocol/health"
 )
 
@@ -61,6 +62,59 @@ func TestAPurchaseThatHasWaitedOutAHaltDoesNotYield(t *testing.T) {
 		l.excess = excess{refused: 5000, admitted: 1000, returning: 2000}
 		if refusal, hold := l.Decide(now, Request{LaneOpen: true, Age: 3 * time.Second}); (refusal == nil && !hold) != wantAdmitted {
 			t.Errorf("after the lane was closed for %v, the refusal is %v", closed, refusal)
+		}
+	}
+}
+
+// observeFor gives a limiter the same load for a while, and makes the calls that it returns.
+func observeFor(l *Limiter, d time.Duration, load health.Load, open bool) {
+	for end := l.observedAt + d; l.observedAt < end; {
+		for _, resume := range l.Observe(l.observedAt+observeInterval, load, open) {
+			resume()
+		}
+	}
+}
+
+func TestTheCrowdThatReturnsAfterAHaltIsHeldForLonger(t *testing.T) {
+	for since, wantRefusal := range map[time.Duration]bool{time.Second: false, returnTime: true} {
+		var l Limiter
+		observeFor(&l, 5*time.Second, health.Load{}, false)
+		observeFor(&l, since, health.Load{}, true)
+		var answer *api.Error
+		l.Hold(l.observedAt, chain.Address{1}, func(refusal *api.Error) { answer = refusal })
+		observeFor(&l, 750*ms, health.Load{InFlight: leastWindow}, true)
+		if observeFor(&l, observeInterval, health.Load{}, true); len(l.held) > 0 || (answer != nil) != wantRefusal {
+			t.Errorf("%v after a halt, a wait of 750 ms ends with %v", since, answer)
+		}
+	}
+}
+
+func TestALaneWhoseLimitHasOutgrownItsDemandHoldsAgain(t *testing.T) {
+	for demand, wantHold := range map[float64]bool{550: true, 650: false} {
+		l := Limiter{share: share{limit: 600}, demand: demand, excess: excess{shoppers: demand, admitted: 500}, contact: contact{open: true}}
+		l.shortage.refuse(0, memory)
+		if refusal, hold := l.Decide(0, Request{LaneOpen: true}); hold != wantHold {
+			t.Errorf("at %v a second, a payment that finds the bucket empty gets %v", demand, refusal)
+		}
+	}
+}
+
+func TestFullLinksKeepAGatewayInItsLaneUnlessOnlyOursIsFull(t *testing.T) {
+	for _, shared := range []time.Duration{0, health.BusyLink} {
+		var l Limiter
+		observeFor(&l, time.Second, health.Load{OthersFull: true, SharedLateness: shared, Received: health.Flow{Lateness: health.FullLink}}, true)
+		if refusal := l.refusal(l.observedAt, false, 0); refusal.Data.ChainFull != (shared > 0) {
+			t.Errorf("with most links %v late, it says %+v", shared, refusal.Data)
+		}
+	}
+}
+
+func TestThePeersBacklogIsNotTakenForAFullLink(t *testing.T) {
+	for backlog, wantLimit := range map[time.Duration]bool{0: true, 110 * ms: false} {
+		var r resources
+		load := health.Load{Backlog: backlog, Sent: health.Flow{Rate: 500, Lateness: 110 * ms}}
+		if limit := r.ownLimit(observeInterval, &load, 8000, false); (limit < 8000) != wantLimit {
+			t.Errorf("with a backlog of %v, the lane's link is found to carry %v", backlog, limit)
 		}
 	}
 }

@@ -22,9 +22,9 @@ type cause uint8
 const (
 	// fault sends them to another lane.
 	fault cause = iota
-	// crowd tells them to wait, because the load has filled this lane or the links.
+	// crowd tells them to wait, because the load has filled this lane or its link.
 	crowd
-	// fullChain adds that no other lane has room, because the load has filled the validators' machines.
+	// fullChain adds that no other lane has room, because the load has filled the validators' machines, or all links.
 	fullChain
 )
 
@@ -111,9 +111,9 @@ func (c *contact) doubts(now time.Duration) bool { return now < c.doubtUntil }
 // isReopening reports whether the wallets that waited for the lane may still be on their way back.
 func (c *contact) isReopening(now time.Duration) bool { return now < c.reopeningUntil }
 
-// followsHalt reports whether purchases that have waited out a halt may still be alive.
-func (c *contact) followsHalt(now time.Duration) bool {
-	return c.haltedAt != 0 && now-c.haltedAt < chain.DefaultLifetime
+// followsHalt reports whether a halt ended less than so long ago.
+func (c *contact) followsHalt(now, within time.Duration) bool {
+	return c.haltedAt != 0 && now-c.haltedAt < within
 }
 
 // predatesHalt reports whether a purchase of this age was begun before the end of the latest halt.

@@ -35,6 +35,10 @@ func (f *Follower) Follow(p *Pending, gapMayFill func() bool) error {
 // follow takes an append whose knownPrefix is given.
 func (f *Follower) follow(p *Pending, known int) error {
 	l := f.log
+	if known >= 0 && known < len(p.Entries) && l.Counts.Work >= f.mostWork {
+		f.deferred = true
+		return ErrNotYet
+	}
 	if count := f.checkable(p, known); count < len(p.Entries) {
 		return f.followFirst(p, known, count)
 	}
@@ -82,11 +86,15 @@ func (f *Follower) follow(p *Pending, known int) error {
 	return nil
 }
 
-// checkable returns how many of an append's entries can be checked before we have locked any of them.
+// checkable returns how many of an append's entries can be checked in this step, and before we have locked any of them.
 // A later one may sign the state root of a block that an earlier one closes, and we have that root only once the block is final.
 func (f *Follower) checkable(p *Pending, known int) int {
+	work := f.log.Counts.Work
 	for i := known + 1; known >= 0 && i < len(p.partials); i++ {
-		if partial := p.partials[i]; partial != nil && partial.StateBlock > f.log.Replica.Tips().Final.Block {
+		if previous := p.partials[i-1]; previous != nil {
+			work += uint64(previous.Count)
+		}
+		if partial := p.partials[i]; partial != nil && (partial.StateBlock > f.log.Replica.Tips().Final.Block || work >= f.mostWork) {
 			return i
 		}
 	}
@@ -98,7 +106,7 @@ func (f *Follower) followFirst(p *Pending, known, count int) error {
 	first := *p
 	first.Entries, first.partials = p.Entries[:count], p.partials[:count]
 	err := f.follow(&first, known)
-	p.askAt = first.askAt
+	p.askAt, f.deferred = first.askAt, f.deferred || err == nil && f.log.Counts.Work >= f.mostWork
 	return cmp.Or(err, ErrNotYet)
 }
 

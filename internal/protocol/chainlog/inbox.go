@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"iter"
+	"math"
 	"slices"
 	"time"
 
@@ -33,10 +34,22 @@ type Follower struct {
 	log *Log
 	// inbox is in the order of the log.
 	inbox []Pending
+	// We begin no partial block once Counts.Work has reached mostWork. deferred says that one waits for that alone.
+	mostWork uint64
+	deferred bool
 }
 
 // NewFollower returns one with an empty inbox.
-func NewFollower(log *Log) *Follower { return &Follower{log: log} }
+func NewFollower(log *Log) *Follower { return &Follower{log: log, mostWork: math.MaxUint64} }
+
+// Allow has the follower begin no more partial blocks once so many payments have been executed from now on.
+// A validator answers nobody while it executes. If it took all that had come meanwhile, each step of a slow one would be longer than the last.
+func (f *Follower) Allow(payments int) {
+	f.mostWork, f.deferred = f.log.Counts.Work+uint64(max(payments, 1)), false
+}
+
+// Deferred reports whether a partial block waits for the next call of Allow.
+func (f *Follower) Deferred() bool { return f.deferred }
 
 // Busy reports whether any message is pending.
 func (f *Follower) Busy() bool { return len(f.inbox) > 0 }

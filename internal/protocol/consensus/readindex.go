@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -20,6 +21,8 @@ type readIndex struct {
 	peers [chain.MaxValidators]peerClaims
 	// levelAt is that moment on the steady clock, as of the last update.
 	levelAt time.Duration
+	// aheadAt is a moment by which a majority of peers had a lock beyond ours that was not yet overdue, or 0.
+	aheadAt time.Duration
 }
 
 type peerClaims struct {
@@ -27,6 +30,10 @@ type peerClaims struct {
 	waiting []claim
 	// metAt is when we heard the latest that we have caught up with, or 0.
 	metAt time.Duration
+	// locked is its latest lock, which we first heard of at lockedAt. It was then in this epoch.
+	locked   uint64
+	lockedAt time.Duration
+	epoch    chain.Epoch
 }
 
 // A claim is how far a peer had got when we heard from it.
@@ -42,6 +49,9 @@ func (r *readIndex) hear(from chain.Validator, s *status, arrived time.Duration)
 		return
 	}
 	p := &r.peers[from]
+	if p.epoch = s.state.Term.Epoch(); s.locked != p.locked {
+		p.locked, p.lockedAt = s.locked, arrived
+	}
 	if n := len(p.waiting); n > 0 && p.waiting[n-1].last == s.state.Last && p.waiting[n-1].locked == s.locked {
 		p.waiting = p.waiting[:n-1]
 	} else if n == claimsKept {
@@ -69,8 +79,38 @@ func (r *readIndex) update(log *chainlog.Log) {
 		}
 	}
 	slices.Sort(times)
-	r.levelAt = times[len(times)-log.Network.Quorum()]
+	r.levelAt, r.aheadAt = times[len(times)-log.Network.Quorum()], r.dateOthersLocks(log)
+}
+
+// dateOthersLocks finds aheadAt. Each partial block is due at least a beat after its parent, so their seqs date the locks that we lack.
+// Those of a later epoch do not count, since that may have taken our seat.
+func (r *readIndex) dateOthersLocks(log *chainlog.Log) time.Duration {
+	own, dates := log.Locked(), make([]time.Duration, 0, chain.MaxValidators)
+	for v := range chain.Validator(log.Network.Size()) {
+		if p := &r.peers[v]; p.locked > own.Seq && p.epoch == own.Term.Epoch() && log.Network.Has(v) {
+			beats := time.Duration(min(p.locked-own.Seq, math.MaxInt32))
+			dates = append(dates, min(log.Clock.SteadyAt(own.Due())+beats*chain.PartialInterval, p.lockedAt))
+		}
+	}
+	if len(dates) < log.Network.Quorum() {
+		return 0
+	}
+	slices.Sort(dates)
+	return dates[len(dates)-log.Network.Quorum()]
 }
 
 // lockDate returns since when our lock may have been out of date: by its own date, or by the peers' word if that is older.
-func (c *Core) lockDate() time.Duration { return min(c.log.LockDate(), c.readIndex.levelAt) }
+func (r *readIndex) lockDate(log *chainlog.Log) time.Duration { return min(log.LockDate(), r.levelAt) }
+
+// chainDate returns since when the chain may have stood still. That is later than lockDate if it runs ahead of us.
+func (r *readIndex) chainDate(log *chainlog.Log) time.Duration {
+	if r.aheadAt == 0 { // A lock from before this process began has a date below 0.
+		return r.lockDate(log)
+	}
+	return max(r.lockDate(log), r.aheadAt)
+}
+
+// trails reports whether it is further ahead than a failover or a lost message explains.
+func (r *readIndex) trails(log *chainlog.Log) bool {
+	return r.chainDate(log)-r.lockDate(log) >= freshFor
+}

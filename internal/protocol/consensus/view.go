@@ -32,7 +32,7 @@ type View struct {
 	DiskStuck bool
 	// BacksOff says that it does without sub-blocks, because its link is too thin for them.
 	BacksOff bool
-	// Slow says that its process stalls clearly more than most validators', so that wallets and read nodes had better use another.
+	// Slow says that its process stalls clearly more than most validators', or that it falls behind the chain, so that wallets and read nodes had better use another.
 	Slow bool
 	// LostPercent is as in health.Heartbeat.
 	LostPercent uint8
@@ -102,7 +102,8 @@ func (c *Core) View() View {
 		view.Progress.Locked = c.log.SyncedLock()
 	}
 	view.RenewsMarker = c.election.Rejoined()
-	view.BacksOff, view.Slow, view.LostPercent = c.health.Flow.BacksOff(), c.health.LimpsMoreThanMost, c.health.LostPercent()
+	fallsBehind := c.readIndex.aheadAt != 0 && c.health.ExecutesSlowly() // Near the chain's capacity all execute slowly.
+	view.BacksOff, view.Slow, view.LostPercent = c.health.Flow.BacksOff(), c.health.LimpsMoreThanMost || c.readIndex.trails(c.log) || fallsBehind, c.health.LostPercent()
 	view.Load, view.Queue = c.health.Figures()
 	view.Awaited, _, _ = c.follower.Next()
 	view.AwaitsRoot = view.Awaited != nil && view.Awaited.StateBlock > c.log.Head().StateBlock && !c.Replica.RootReady(view.Awaited.StateBlock)
@@ -117,7 +118,7 @@ func (c *Core) View() View {
 	if view.Voting && !c.health.Flow.BacksOff() && c.election.HasMajorityUpTo(view.Term.Round()+1) {
 		tips := c.Replica.Tips()
 		shown, final := c.Clock.SteadyAt(tips.Shown.Due()), c.Clock.SteadyAt((tips.Final.Slot + 1).Start())
-		view.FreshUntil = min(shown+freshFor, c.lockDate()+chainlog.LockFreshFor, final+finalFreshFor)
+		view.FreshUntil = min(shown+freshFor, c.readIndex.lockDate(c.log)+chainlog.LockFreshFor, final+finalFreshFor)
 	}
 	return view
 }

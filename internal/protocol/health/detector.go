@@ -200,7 +200,9 @@ func (d *Detector) ReviewDue(now time.Duration) bool {
 
 // Review decides who is live, and sums up what they say.
 func (d *Detector) Review(now time.Duration) {
-	d.reviewRoutes(now)
+	if !d.StandsAside { // A full link's delay is as level as a longer route's, and one that has backed off must not forget it.
+		d.reviewRoutes(now)
+	}
 	var columns [4][chain.MaxValidators]time.Duration
 	roundTrips, reaches, queues := append(columns[0][:0], 0), columns[1][:0], append(columns[2][:0], 0)
 	sendQueues, lossy := append(columns[3][:0], 0), 0

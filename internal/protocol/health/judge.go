@@ -22,6 +22,8 @@ const (
 	standingQueue = 15 * time.Millisecond
 	// mostLockSlack bounds LockSlack. It is also how long a failover may last that a longer route has set off.
 	mostLockSlack = time.Second
+	// longStep is how long the loop may have executed, and still begin another partial block.
+	longStep = chain.PartialInterval / 2
 	// idleDelay is the most backlog or lateness at which the chain has time to spare.
 	idleDelay = 50 * time.Millisecond
 )
@@ -87,6 +89,14 @@ func (m *Monitor) ExecutionTime(payments int) time.Duration {
 	return time.Duration(payments) * m.perPayment
 }
 
+// StepRoom returns how many payments the loop may execute before it turns to its clients and peers again.
+func (m *Monitor) StepRoom() int { return int(longStep / max(m.perPayment, 1)) }
+
+// ExecutesSlowly reports whether each partial block is a long step for our loop, in which our lane accepts nothing.
+func (m *Monitor) ExecutesSlowly() bool {
+	return m.load.Throughput*chain.PartialInterval.Seconds() > float64(m.StepRoom())
+}
+
 // Needed returns how many validators, ourselves included, must keep up with the chain.
 func (m *Monitor) Needed() int { return max(m.flows.needed, m.quorum) }
 
@@ -97,15 +107,18 @@ func (m *Monitor) ProposalDelay() time.Duration {
 	return min(max(m.unchecked-harmlessDelay, 0), maxDelay)
 }
 
-// Successor returns the first candidate that is no busier than most, and if possible one that does not limp. If all seem busier, the fault
-// may lie with our own link, and it returns whichever says that it is least late, or else ourselves.
+// Successor returns the first candidate that is no busier than most, and if possible one that neither limps nor has just been slow to follow us.
+// If all seem busier, the fault may lie with our own link, and it returns whichever says that it is least late, or else ourselves.
 func (m *Monitor) Successor(candidates iter.Seq[chain.Validator]) chain.Validator {
 	worst := func(r *Report) time.Duration { return max(r.Lateness, r.LaneDelay, r.Backlog) }
-	best, least := m.Self, worst(&m.own)
+	uptake := func(v chain.Validator) time.Duration {
+		return max(m.Uptake.takes(v, m.progress[v].Last, m.env.Now)-m.Peers[v].Distance(), 0)
+	}
+	best, least, usualUptake := m.Self, worst(&m.own), median(m.Detector, 0, uptake)
 	for v := range candidates {
 		delay := worst(&m.flows.peers[v].Report) + slowMargin
 		if m.keepsUp(v) {
-			if !m.Peers[v].Limps {
+			if !m.Peers[v].Limps && uptake(v) <= usualUptake+slowMargin {
 				return v
 			}
 			delay = -1

@@ -8,8 +8,10 @@ import (
 )
 
 const (
-	// idleRate is the speed that a Meter assumes for the payments that it has not seen: half of what partial blocks can hold.
-	idleRate = chain.ProposedPayments / 2 * float64(time.Second/chain.PartialInterval)
+	// idleRate is the speed that a Meter assumes for the payments that it has not seen: about what one processor executes.
+	idleRate = 2 * ExecutionSample * float64(time.Second/chain.PartialInterval)
+	// ExecutionSample is the Sample for a stage that executes payments.
+	ExecutionSample = 1 << 14
 	// A step beyond longestStep means that the process was paused, which says nothing of its speed.
 	longestStep = time.Second
 )

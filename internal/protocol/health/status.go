@@ -50,6 +50,7 @@ func (m *Monitor) Hear(from chain.Validator, s *Status, ack *Ack, progress Progr
 	if !m.hear(from, s.Heartbeat, ack.Echo, arrived) {
 		return false
 	}
+	m.Uptake.hear(from, p.Last, progress.Last, arrived)
 	if p.Progress = progress; silence > SilenceLimit && silence < arrived {
 		p.absentAt, p.awaitsEcho, m.echoesOwed = arrived, true, true
 	}

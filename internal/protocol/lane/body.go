@@ -12,10 +12,10 @@ type body struct {
 }
 
 // sizes are those of a sub-block, or zero until it has been measured.
-type sizes struct{ payments, actBytes, extraBytes int }
+type sizes struct{ payments, actBytes, bytes int }
 
 func measure(sub *chain.SubBlock) sizes {
-	return sizes{len(sub.Payments), sub.ActBytes(), sub.ExtraBytes()}
+	return sizes{len(sub.Payments), sub.ActBytes(), len(sub.Encoded())}
 }
 
 func newBody(v Verified) *body {

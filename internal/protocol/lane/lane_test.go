@@ -9,6 +9,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/transport/datagram"
 )
 
 const now = chain.Slot(3_600_000_000) // the first half of a second
@@ -184,5 +185,36 @@ func TestEachKeyHasItsOwnNoncesForEachPayer(t *testing.T) {
 		if _, refusal := l.Admit(p, now); (refusal != nil) != (i == 2) {
 			t.Errorf("payment %d gets %v", i, refusal)
 		}
+	}
+}
+
+func TestLargePaymentsAreCutToFitADatagramMessage(t *testing.T) {
+	const envelope, payments = 512, 3 * LargestCut
+	l, _ := newLane()
+	for i := range uint64(payments) {
+		p, parts := payment(1, i, 1, chain.DefaultLifetime), make([]chain.Part, 1+i%chain.MaxParts)
+		for j := range parts {
+			parts[j] = chain.Part{Payee: chain.Address{2, byte(j)}, Amount: 1}
+		}
+		p.Payee, p.Amount = chain.Address{3}, 100
+		var err error
+		if p.Purchase, err = p.WithSale(chain.Sale{Parts: parts}); err != nil {
+			t.Fatal(err)
+		}
+		if _, refusal := l.Admit(p, now); refusal != nil {
+			t.Fatal(refusal)
+		}
+	}
+	cut, placed := l.Cut(chain.Hash{}), 0
+	for i, v := range cut {
+		sub := v.SubBlock()
+		placed += len(sub.Payments)
+		size := len(sub.Encoded()) + len(sub.Payments) + envelope
+		if size > datagram.MaxMessage || i < len(cut)-1 && size < datagram.MaxMessage*9/10 {
+			t.Errorf("with hints and an envelope, sub-block %d has %d bytes", i, size)
+		}
+	}
+	if placed != payments {
+		t.Errorf("they hold %d payments", placed)
 	}
 }

@@ -19,7 +19,11 @@ var nonceSeed = maphash.MakeSeed()
 //
 // It is a sharded hash table with linear probing, which never deletes: a shard that fills up is rebuilt without its expired entries.
 // A busy lane has 100,000 of those at each second's end, and deleting them from a map would stop its votes meanwhile.
-type nonceTable struct{ shards [nonceShards]nonceShard }
+type nonceTable struct {
+	shards [nonceShards]nonceShard
+	// warmed keeps the compiler from dropping the reads of warm.
+	warmed uint64
+}
 
 type nonceShard struct {
 	entries []nonceEntry
@@ -61,9 +65,31 @@ func (t *nonceTable) entry(key nonce, slot chain.Slot) *nonceEntry {
 	return shard.claim(key, hash)
 }
 
-func (s *nonceShard) claim(key nonce, hash uint64) *nonceEntry {
+// warm fetches the entries of many payments into the cache together. One at a time, each would wait for memory.
+func (t *nonceTable) warm(payments []*chain.Payment) {
+	var places [64]*nonceEntry
+	for some := range slices.Chunk(payments, len(places)/2) {
+		found := places[:0]
+		for _, p := range some {
+			hash := maphash.Comparable(nonceSeed, nonceOf(p))
+			if s := &t.shards[hash%nonceShards]; len(s.entries) > 0 {
+				at := s.home(hash)
+				found = append(found, &s.entries[at], &s.entries[min(at+1, uint64(len(s.entries)-1))])
+			}
+		}
+		for _, e := range found {
+			t.warmed += e.nonce
+		}
+	}
+}
+
+func (s *nonceShard) home(hash uint64) uint64 {
 	at, _ := bits.Mul64(hash, uint64(len(s.entries)))
-	for {
+	return at
+}
+
+func (s *nonceShard) claim(key nonce, hash uint64) *nonceEntry {
+	for at := s.home(hash); ; {
 		switch e := &s.entries[at]; {
 		case e.isEmpty():
 			s.used++

@@ -9,11 +9,9 @@ import (
 )
 
 const (
-	// maxPooled bounds the payments held for one lane, whatever its owner sends.
-	// Every actBytesPerPayment of an act count as one more, since decoded they can take as much memory.
-	maxPooled, actBytesPerPayment = 8 * chain.ProposedPayments, 8
-	// maxExtraBytes keeps the fullest partial block small enough for the one message in which a validator that is behind fetches it.
-	maxExtraBytes = 8 << 20
+	// maxPooled bounds the payments held for one lane, whatever its owner sends. Each stays for about three seconds.
+	// Every actBytesPerPayment of an act count as one more, since decoded they take much memory.
+	maxPooled, actBytesPerPayment = 4 * chain.MaxPartialPayments, 4
 	// gapPatience is how long a sub-block waits for a missing one before it, if their owner has gone.
 	// Including it sooner would drop the other.
 	gapPatience = 200 * time.Millisecond
@@ -74,6 +72,11 @@ func (p *Pool) Add(v Verified, now time.Duration) (conflict *chain.SubBlock) {
 
 // after returns the index of the first sub-block beyond the mark.
 func (l *pooledLane) after(mark chain.Mark) int {
+	if n := uint64(len(l.subs)); n > 0 { // Marks nearly always rise by one, and a busy lane has thousands.
+		if at := n - (l.subs[n-1].Mark.Number - mark.Number); at-1 < n && l.subs[at-1].Mark == mark && (at == n || l.subs[at].Mark != mark) {
+			return int(at)
+		}
+	}
 	at, _ := slices.BinarySearchFunc(l.subs, mark, func(sub pooled, mark chain.Mark) int {
 		return 2*sub.Mark.Compare(mark) - 1
 	})
@@ -265,6 +268,8 @@ func (p *Pool) Deadline(marks []chain.Mark, first, last chain.Slot) chain.Slot {
 type Selection struct {
 	Slot   chain.Slot
 	Closes bool
+	// Version sets the most that it may hold.
+	Version chain.Protocol
 	// Enough is how many payments it should hold, if more are waiting.
 	Enough int
 	// Withhold, if set, keeps a sub-block and those after it out. It is told if this is their last chance.
@@ -274,6 +279,23 @@ type Selection struct {
 }
 
 func (s *Selection) lastChanceOf(sub *chain.SubBlock) bool { return s.Closes && sub.LastSlot <= s.Slot }
+
+// room is what a partial block can still take. Its bytes are bounded because a node that is behind fetches it in one message.
+type room struct{ subBlocks, payments, bytes int }
+
+func roomIn(version chain.Protocol) room {
+	payments := version.Rules().PartialPayments
+	return room{chain.MaxPartialSubBlocks, payments, payments * chain.BytesPerPayment}
+}
+
+// take reports whether a sub-block fits, and if so counts it.
+func (r *room) take(s sizes) bool {
+	fits := r.subBlocks > 0 && s.payments <= r.payments && s.bytes <= r.bytes
+	if fits {
+		*r = room{r.subBlocks - 1, r.payments - s.payments, r.bytes - s.bytes}
+	}
+	return fits
+}
 
 // Select chooses the sub-blocks beyond the marks for a partial block.
 // Lanes take turns, the one that has had least going next. So an equal share is
@@ -291,7 +313,7 @@ func (p *Pool) Select(marks []chain.Mark, s Selection, now time.Duration) (chose
 			queues = append(queues, queue{subs: subs})
 		}
 	}
-	for room, extra := chain.ProposedPayments, 0; extra < maxExtraBytes && len(queues) > 0 && len(chosen) < chain.MaxPartialSubBlocks; {
+	for room, total := roomIn(s.Version), 0; len(queues) > 0; {
 		least := 0
 		for i := range queues {
 			if queues[i].taken < queues[least].taken {
@@ -299,10 +321,10 @@ func (p *Pool) Select(marks []chain.Mark, s Selection, now time.Duration) (chose
 			}
 		}
 		q := &queues[least]
-		wanted := chain.ProposedPayments-room < s.Enough || s.lastChanceOf(q.subs[0])
-		if size := len(q.subs[0].Payments); size <= room && wanted {
-			chosen, extra = append(chosen, q.subs[0]), extra+p.bodyOf(q.subs[0]).extraBytes
-			q.subs, q.taken, room = q.subs[1:], q.taken+size, room-size
+		wanted := total < s.Enough || s.lastChanceOf(q.subs[0])
+		if size := len(q.subs[0].Payments); wanted && room.take(p.bodyOf(q.subs[0]).sizes) {
+			chosen = append(chosen, q.subs[0])
+			q.subs, q.taken, total = q.subs[1:], q.taken+size, total+size
 		} else {
 			q.subs = nil
 		}
@@ -315,7 +337,7 @@ func (p *Pool) Select(marks []chain.Mark, s Selection, now time.Duration) (chose
 
 // Reorder returns what Select has chosen, with some sub-blocks that were chosen earlier put first. It keeps all of both,
 // so no lane gets less than its turns gave it. It fails if that would skip a sub-block, or be more than a partial block can carry.
-func (p *Pool) Reorder(first, chosen []*chain.SubBlock) (all []*chain.SubBlock, ok bool) {
+func (p *Pool) Reorder(first, chosen []*chain.SubBlock, version chain.Protocol) (all []*chain.SubBlock, ok bool) {
 	var marks [chain.MaxValidators]chain.Mark
 	isFirst := make(map[*chain.SubBlock]bool, len(first))
 	for _, sub := range first {
@@ -329,14 +351,13 @@ func (p *Pool) Reorder(first, chosen []*chain.SubBlock) (all []*chain.SubBlock, 
 			return nil, false
 		}
 	}
-	extra := 0
+	room := roomIn(version)
 	for _, sub := range all {
-		if extra >= maxExtraBytes {
+		if !room.take(p.bodyOf(sub).sizes) {
 			return nil, false
 		}
-		extra += p.bodyOf(sub).extraBytes
 	}
-	return all, len(all) <= chain.MaxPartialSubBlocks && chain.CountPayments(all) <= chain.ProposedPayments
+	return all, true
 }
 
 // ready returns, in order, the lane's sub-blocks that can follow the mark in the slot.

@@ -2,7 +2,7 @@
 // vouch for each final block, the handover from one committee to the next, and the evidence against those who sign for two chains.
 //
 // A Sealer is one serial state machine beside the consensus core, which never waits for it. It only reads the locked chain.
-// The package is pure. docs/protocol.md explains the rules and why they are safe.
+// The package is pure. README.md explains the rules and why they are safe.
 package seal
 
 import (

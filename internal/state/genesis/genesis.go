@@ -17,6 +17,7 @@ import (
 
 	"kestrel/chain"
 	"kestrel/internal/state/fsync"
+	"kestrel/internal/state/hugepages"
 	"kestrel/internal/state/ledger"
 	"kestrel/internal/textfile"
 )
@@ -179,6 +180,7 @@ func mapFile(file *os.File, size int) ([]byte, error) {
 func copyFile(file *os.File, size int) ([]byte, error) {
 	data, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
 	if err == nil {
+		hugepages.Prefer(data)
 		_, err = io.ReadFull(file, data)
 	}
 	return data, err

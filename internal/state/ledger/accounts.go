@@ -91,8 +91,8 @@ func (a *accounts) nonce(number account) uint64 {
 	return s.nonce(int(number-s.first)) &^ chain.StandingMark
 }
 
-// open adds an account without money. It takes the next number.
-func (a *accounts) open(address *chain.Address) {
+// open adds an account without money. It takes the next number. The index must have room.
+func (a *accounts) open(address *chain.Address, hash uint64) {
 	number := account(a.count)
 	if a.count++; a.opening.sectionsFor(a.count) > len(a.sections) {
 		a.sections = append(a.sections, newSection(a.opening, len(a.sections)))
@@ -105,7 +105,7 @@ func (a *accounts) open(address *chain.Address) {
 		s.tree.resize(s.pages())
 	}
 	a.touch(number)
-	a.index.add(hashAddress(address[:]), number)
+	a.index.add(hash, number)
 }
 
 func (a *accounts) setFunds(number account, f funds) {
@@ -119,14 +119,9 @@ func (a *accounts) setNonce(number account, nonce uint64) {
 	s.setNonce(row, nonce|s.nonce(row)&chain.StandingMark)
 }
 
-// mark notes whether an account, which must exist, has a standing.
-func (a *accounts) mark(address *chain.Address, hasStanding bool) {
-	number, _ := a.find(address)
-	s := a.sectionOf(number)
-	if nonce := s.nonce(int(number - s.first)); hasStanding != (nonce >= chain.StandingMark) {
-		_, row := a.touch(number)
-		s.setNonce(row, nonce^chain.StandingMark)
-	}
+func (a *accounts) flipMark(number account) {
+	s, row := a.touch(number)
+	s.setNonce(row, s.nonce(row)^chain.StandingMark)
 }
 
 // touch must come before each change to an account. It returns where the account lies.

@@ -16,6 +16,8 @@ type recordChanges struct {
 	scarce [128]uint64
 	// earliest is no later than any deadline among the records, or 0 if none has one.
 	earliest chain.Expiry
+	// sorted has the list in the order of the log. It belongs to Merge.
+	sorted []sortedChange
 }
 
 type recordChange struct {
@@ -27,13 +29,31 @@ type recordChange struct {
 func (c *recordChanges) reset() {
 	c.places.reset(len(c.list))
 	clear(c.scarce[:])
-	c.data, c.list, c.earliest = c.data[:0], c.list[:0], 0
+	c.data, c.list, c.sorted, c.earliest = c.data[:0], c.list[:0], c.sorted[:0], 0
 }
 
 func (c *recordChanges) at(i int) stored { return c.data[c.list[i].start:c.list[i].end] }
 
 func (c *recordChanges) place(key []byte, hash uint64) (int, bool) {
 	return c.places.find(uint32(hash), func(i int) bool { return bytes.Equal(c.at(i).key(), key) })
+}
+
+// putKeys yields the hashes of all but the tombstones.
+func (c *recordChanges) putKeys(yield func(uint64) bool) {
+	for i, change := range c.list {
+		if c.at(i).orNone() != nil && !yield(change.hash) {
+			return
+		}
+	}
+}
+
+// standings yields each account whose standing has changed, with whether it has one now.
+func (c *recordChanges) standings(yield func(*chain.Address, bool) bool) {
+	for i := range c.list {
+		if s := c.at(i); s.table() == chain.StandingTable && !yield((*chain.Address)(s.parts()), s.orNone() != nil) {
+			return
+		}
+	}
 }
 
 // mayHave is wrong about one key in a hundred thousand, and only by saying yes.
@@ -60,7 +80,7 @@ func (c *recordChanges) set(s stored, hash uint64) {
 
 // Record returns a record as it is after a layer, unless there is none or it has expired.
 func (l *Ledger) Record(at *Layer, key chain.RecordKey) (chain.Record, bool) {
-	record, found := l.storedUnder(at, key).recordIn(at.slot)
+	record, found := chain.FindRecord(func(key chain.RecordKey) (chain.Record, bool) { return l.storedUnder(at, key).recordIn(at.slot) }, key)
 	record.Value = bytes.Clone(record.Value)
 	return record, found
 }

@@ -40,12 +40,16 @@ func (c *closedSeconds) summary(lasting chain.Hash) chain.Closed {
 // requestPrint takes a record of [chain.RequestTable], or its tombstone.
 func requestPrint(s stored) chain.Print { return chain.PrintOf(chain.Hash(s.parts())) }
 
-// noteRequests follows the merge of the layer above the base. A request's record is written once, and only a sweep removes it.
+// begin notes whether a layer, whose parent has a slot, is the first that proves absence.
+func (c *closing) begin(layer *Layer, parent chain.Slot) {
+	if c.from == 0 && layer.Protocol().Rules().ProvesAbsence {
+		c.from = layer.committee.FirstProven(parent)
+	}
+}
+
+// noteRequests is part of a layer's merge. A request's record is written once, and only a sweep removes it.
 func (l *Ledger) noteRequests(layer *Layer) {
 	c := &l.closing
-	if c.from == 0 && layer.Protocol().Rules().ProvesAbsence {
-		c.from = layer.committee.FirstProven(l.base.slot)
-	}
 	for i := range layer.records.list {
 		switch s := layer.records.at(i); {
 		case s.table() != chain.RequestTable:
@@ -148,6 +152,8 @@ func (l *Ledger) Unclosed(at *Layer) map[chain.Expiry][]chain.Print {
 
 // LastingBeyond returns the lasting requests whose records, after a layer, outlast a base by [chain.EndMargin]. It reads every record.
 func (l *Ledger) LastingBeyond(at *Layer, base chain.Slot) []chain.Print {
+	l.merging.RLock()
+	defer l.merging.RUnlock()
 	found := map[chain.Hash]chain.Print{}
 	note := func(s stored) {
 		if s != nil && s.table() == chain.RequestTable && !s.isBrief() && s.deadline() > base.Second()+chain.EndMargin {

@@ -34,14 +34,14 @@ func (l *Ledger) Verify(parent *Layer, committee *chain.Committee, slot chain.Sl
 // each receipt's Outcome and Reason. It changes neither the ledger nor the parent. The parties are Resolve's, or nil.
 func (l Executor) Execute(parent *Layer, committee *chain.Committee, slot chain.Slot, receipts []chain.Receipt, parties []Parties) *Layer {
 	open := l.Begin(parent, committee, slot, len(receipts))
-	open.Execute(receipts, parties)
+	open.Execute(receipts, parties, nil)
 	return open.Close()
 }
 
 // Verify is like Execute, but compares the outcomes and reasons instead of setting them.
 func (l Executor) Verify(parent *Layer, committee *chain.Committee, slot chain.Slot, receipts []chain.Receipt, parties []Parties) (*Layer, error) {
 	open := l.Begin(parent, committee, slot, len(receipts))
-	if err := open.Verify(receipts, parties); err != nil {
+	if err := open.Verify(receipts, parties, nil); err != nil {
 		return nil, err
 	}
 	return open.Close(), nil
@@ -64,6 +64,9 @@ type execution struct {
 	limitedKey bool
 	// unsure says that the payment has learnt something that a trial cannot vouch for.
 	unsure bool
+	// These are nil unless the payment is a trial.
+	guesser *guesser
+	seen    *seenAccounts
 	// created counts the records that the payments have created.
 	created int
 	buffer  []byte

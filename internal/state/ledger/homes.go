@@ -4,6 +4,8 @@ import "kestrel/chain"
 
 // Homes yields each account that has a home in the base, with that home's keeper.
 func (l *Ledger) Homes(yield func(account, keeper chain.Address) bool) {
+	l.merging.RLock()
+	defer l.merging.RUnlock()
 	for _, g := range l.records.segments {
 		for _, s := range g.all {
 			if s.table() == chain.HomesTable && !yield(chain.Address(s.parts()), chain.Address(s.value())) {

@@ -13,6 +13,7 @@ import (
 // One goroutine may encode the image while the ledger moves on.
 type Image struct {
 	live     *accounts
+	merging  *sync.RWMutex
 	manifest Manifest
 	buckets  []capturedBucket
 	segments []segment
@@ -35,7 +36,7 @@ func (l *Ledger) Capture() *Image {
 	if a.image != nil {
 		a.image.overwritten = nil
 	}
-	a.image = &Image{live: a, buckets: l.replay.capture(), segments: l.records.capture(), overwritten: make([][]formerRow, len(a.sections))}
+	a.image = &Image{live: a, merging: &l.merging, buckets: l.replay.capture(), segments: l.records.capture(), overwritten: make([][]formerRow, len(a.sections))}
 	m := Manifest{Accounts: a.count, governance: l.base.governance, sections: len(a.sections)}
 	m.closed = closedImage{l.closing.closedSeconds, l.closing.lasting.Root()}
 	for i := range a.sections {
@@ -63,7 +64,7 @@ func (m *Image) preserve(i int, s *section, row int) {
 // Manifest returns the image's manifest. Its pieces have their Own sizes and their digests once they are encoded.
 func (m *Image) Manifest() *Manifest { return &m.manifest }
 
-// Shared returns the shared start of piece i, which must not be changed. The lock must keep Merge out.
+// Shared returns the shared start of piece i, which must not be changed. The lock is as in AppendNext.
 func (m *Image) Shared(i int, lock sync.Locker) []byte {
 	if m.manifest.Pieces[i].Shared == 0 {
 		return nil
@@ -74,7 +75,7 @@ func (m *Image) Shared(i int, lock sync.Locker) []byte {
 }
 
 // AppendNext appends the next piece, without its shared start. It reports false if a later Capture has closed the image.
-// The lock must keep Merge and Capture out, and is held only while one section is copied.
+// The lock must keep out Capture and the holder of Merge's lock. It is held while one section is copied.
 func (m *Image) AppendNext(b []byte, lock sync.Locker) (_ []byte, ok bool) {
 	i, start := m.encoded, len(b)
 	lock.Lock()
@@ -109,6 +110,8 @@ func (m *Image) AppendNext(b []byte, lock sync.Locker) (_ []byte, ok bool) {
 
 // takeNext moves on to the next piece. If that is a section, it returns a copy of it as it was.
 func (m *Image) takeNext() (s *section, ok bool) {
+	m.merging.RLock()
+	defer m.merging.RUnlock()
 	i := m.encoded
 	if m.encoded++; m.overwritten == nil || i >= m.manifest.sections {
 		return nil, m.overwritten != nil

@@ -5,13 +5,14 @@ import (
 	"iter"
 	"math"
 	"runtime"
-	"sync"
+	"sync/atomic"
 )
 
 // A shardedIndex is a hash table from keys to numbers, such as from addresses to accounts. It does not hold the keys,
 // and takes 10 to 12.5 bytes for each, where a Go map would take 30 to 60.
 //
 // It is split into shards that grow separately, so that no insertion ever moves more than a thousandth of it.
+// Any number of goroutines may search it while one adds, replaces and removes keys. They find every other key.
 type shardedIndex[T ~uint32] struct{ shards []shard }
 
 const shardBits = 10
@@ -21,6 +22,8 @@ const shardBits = 10
 type shard struct {
 	cells []uint64
 	used  int
+	// moves is odd during a removal, which can move a cell from ahead of a search to behind it.
+	moves atomic.Uint32
 }
 
 // A payer can grind addresses, so their own bits would make a poor hash.
@@ -44,14 +47,27 @@ func (x *shardedIndex[T]) find(hash uint64, matches func(T) bool) (T, bool) {
 	if x.shards == nil {
 		return 0, false
 	}
-	s := x.shardOf(hash)
-	for i := s.home(uint32(hash)); s.used > 0 && s.cells[i] != 0; i = s.after(i) {
-		if cell := s.cells[i]; uint32(cell>>32) == uint32(hash) && (matches == nil || matches(T(cell)-1)) {
-			return T(cell) - 1, true
+	for s := x.shardOf(hash); len(s.cells) > 0; runtime.Gosched() {
+		moves := s.moves.Load()
+		for i := s.home(uint32(hash)); ; i = s.after(i) {
+			cell := s.load(i)
+			if cell == 0 {
+				break
+			}
+			if uint32(cell>>32) == uint32(hash) && (matches == nil || matches(T(cell)-1)) {
+				return T(cell) - 1, true
+			}
+		}
+		if moves%2 == 0 && s.moves.Load() == moves {
+			break
 		}
 	}
 	return 0, false
 }
+
+func (s *shard) load(i int) uint64 { return atomic.LoadUint64(&s.cells[i]) }
+
+func (s *shard) store(i int, cell uint64) { atomic.StoreUint64(&s.cells[i], cell) }
 
 // warm reads the cells at which the searches for some hashes begin.
 func (x *shardedIndex[T]) warm(hashes []uint64) {
@@ -62,7 +78,7 @@ func (x *shardedIndex[T]) warm(hashes []uint64) {
 	for _, hash := range hashes {
 		if s := x.shardOf(hash); len(s.cells) > 0 {
 			home := s.home(uint32(hash))
-			sum += s.cells[home] + s.cells[min(home+6, len(s.cells)-1)] // A search often runs into the next cache line.
+			sum += s.load(home) + s.load(min(home+6, len(s.cells)-1)) // A search often runs into the next cache line.
 		}
 	}
 	runtime.KeepAlive(sum)
@@ -79,48 +95,47 @@ func (x *shardedIndex[T]) guess(numbers []T, hashes []uint64) []T {
 	return numbers
 }
 
-// add takes a key that is not in the index yet.
+// add takes a key that is not in the index yet, and for which grownFor has made room.
 func (x *shardedIndex[T]) add(hash uint64, number T) {
-	if x.shards == nil {
-		x.shards = make([]shard, 1<<shardBits)
-	}
-	s := x.shardOf(hash)
+	s, cell := x.shardOf(hash), cellOf(hash, number)
 	if !s.hasRoomFor(1) {
-		s.cells = s.grown(shardNumber(hash))
+		panic("ledger: an index has no room for a key")
 	}
 	s.used++
-	s.place(cellOf(hash, number))
+	s.store(s.vacancy(cell), cell)
 }
 
-// makeRoom grows a key's shard if that is nearly full. That takes milliseconds in a large index, so readers
-// may go on meanwhile: the lock that keeps them out is held only to put the copy in its place.
-func (x *shardedIndex[T]) makeRoom(hash uint64, lock sync.Locker) {
-	if x.shards == nil {
-		return
+// grownFor appends the swaps that make room for some keys. Growing a shard takes milliseconds in a large index.
+func (x *shardedIndex[T]) grownFor(hashes iter.Seq[uint64], all swaps) swaps {
+	var adding [1 << shardBits]int32
+	shards, touched := x.shards, make([]uint16, 0, len(adding))
+	for hash := range hashes {
+		if adding[shardNumber(hash)]++; adding[shardNumber(hash)] == 1 {
+			touched = append(touched, uint16(shardNumber(hash)))
+		}
 	}
-	if s := x.shardOf(hash); !s.hasRoomFor(s.used / 256) {
-		cells := s.grown(shardNumber(hash))
-		lock.Lock()
-		defer lock.Unlock()
-		s.cells = cells
+	if shards == nil && len(touched) > 0 {
+		shards = make([]shard, len(adding))
+		all = append(all, func() { x.shards = shards })
 	}
+	for _, i := range touched {
+		if s := &shards[i]; !s.hasRoomFor(int(adding[i])) {
+			larger := shard{cells: make([]uint64, shardSize(int(i), s.used+int(adding[i])))}
+			larger.placeAll(s.cells)
+			all = append(all, func() { s.cells = larger.cells })
+		}
+	}
+	return all
 }
 
 func (s *shard) hasRoomFor(keys int) bool { return 5*(s.used+keys) <= 4*len(s.cells) }
-
-// grown returns the cells of shard i at its next size.
-func (s *shard) grown(i int) []uint64 {
-	larger := shard{cells: make([]uint64, shardSize(i, s.used))}
-	larger.placeAll(s.cells)
-	return larger.cells
-}
 
 // placeAll replaces the shard's cells.
 func (s *shard) placeAll(cells []uint64) {
 	clear(s.cells) // Even if they are new: a page that is read first costs two faults.
 	for _, cell := range cells {
 		if cell != 0 {
-			s.place(cell)
+			s.cells[s.vacancy(cell)] = cell
 		}
 	}
 }
@@ -153,19 +168,22 @@ func cellOf[T ~uint32](hash uint64, number T) uint64 { return hash<<32 | uint64(
 // replace gives a key another number.
 func (x *shardedIndex[T]) replace(hash uint64, old, number T) {
 	s := x.shardOf(hash)
-	s.cells[s.seek(cellOf(hash, old))] = cellOf(hash, number)
+	s.store(s.seek(cellOf(hash, old)), cellOf(hash, number))
 }
 
 // remove takes a key out. It moves up the later cells that the hole would hide, and so leaves no mark.
 func (x *shardedIndex[T]) remove(hash uint64, number T) {
 	s := x.shardOf(hash)
 	hole := s.seek(cellOf(hash, number))
+	s.moves.Add(1)
 	for i := s.after(hole); s.cells[i] != 0; i = s.after(i) {
 		if s.distance(s.home(uint32(s.cells[i]>>32)), i) >= s.distance(hole, i) {
-			s.cells[hole], hole = s.cells[i], i
+			s.store(hole, s.cells[i])
+			hole = i
 		}
 	}
-	s.cells[hole] = 0
+	s.store(hole, 0)
+	s.moves.Add(1)
 	s.used--
 }
 
@@ -197,10 +215,11 @@ func (s *shard) after(i int) int {
 	return i + 1
 }
 
-func (s *shard) place(cell uint64) {
+// vacancy returns where a new cell belongs.
+func (s *shard) vacancy(cell uint64) int {
 	i := s.home(uint32(cell >> 32))
 	for s.cells[i] != 0 {
 		i = s.after(i)
 	}
-	s.cells[i] = cell
+	return i
 }

@@ -2,7 +2,9 @@ package ledger
 
 import (
 	"math/rand/v2"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 )
 
@@ -28,11 +30,9 @@ func TestABuiltIndexFindsItsKeysAndItsShardsGrowByTurns(t *testing.T) {
 	for i := len(hashes) / 2; i < len(hashes); i++ {
 		s := x.shardOf(hashes[i])
 		before := len(s.cells)
-		x.makeRoom(hashes[i], new(sync.Mutex))
+		x.grownFor(slices.Values(hashes[i:i+1]), nil).make()
 		ready := len(s.cells)
-		if x.add(hashes[i], account(i)); len(s.cells) != ready {
-			t.Fatal("a shard grew while the readers were kept out")
-		}
+		x.add(hashes[i], account(i))
 		if grown[i>>shardBits] += oneIf(ready != before); grown[i>>shardBits] > 64 {
 			t.Fatal("over 64 shards grew for one more key in each")
 		}
@@ -42,4 +42,31 @@ func TestABuiltIndexFindsItsKeysAndItsShardsGrowByTurns(t *testing.T) {
 			t.Fatalf("key %d is lost", i)
 		}
 	}
+}
+
+// The keys crowd into one run of cells, so each removal moves those that are sought.
+func TestASearchFindsEveryKeyThatStaysWhileOthersAreRemoved(t *testing.T) {
+	const keys, rounds = 8, 50_000
+	var x shardedIndex[account]
+	x.grownFor(slices.Values(make([]uint64, keys)), nil).make()
+	for i := range account(keys) {
+		x.add(0, i)
+	}
+	var oldest atomic.Uint32
+	var searching sync.WaitGroup
+	searching.Go(func() {
+		for oldest.Load() < rounds {
+			sought := account(oldest.Load() + keys - 2)
+			if _, found := x.find(0, func(n account) bool { return n == sought }); !found && account(oldest.Load()) <= sought {
+				t.Errorf("key %d was not found", sought)
+				return
+			}
+		}
+	})
+	for i := range account(rounds) {
+		oldest.Add(1)
+		x.remove(0, i)
+		x.add(0, i+keys)
+	}
+	searching.Wait()
 }

@@ -24,6 +24,7 @@ func (l *Ledger) Bequeath(last *Layer, governance *chain.Governance, to io.Write
 	l.Finalize(last)
 	closed := l.closeForGood()
 	clear(l.replay.seconds)
+	l.replay.show()
 	l.base.governance = governance
 	l.finishHashing()
 	image, alone := l.Capture(), new(sync.Mutex)

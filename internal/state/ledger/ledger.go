@@ -4,11 +4,15 @@
 // Every later partial block is an immutable Layer on top of it, so undoing one
 // is dropping a pointer. Merge moves layers into the base.
 //
-// The package has no files, clocks or goroutines. Only Merge and Forget change
-// what Execute, Balance and Settlement read, so they may run beside every other call.
+// The package has no files, clocks or goroutines. Only Merge and Forget change what executions and
+// look-ups read. Those may run beside each other and beside Forget, and Merge keeps them out only for moments.
 package ledger
 
-import "kestrel/chain"
+import (
+	"sync"
+
+	"kestrel/chain"
+)
 
 // A Ledger is the state at the end of a final block.
 type Ledger struct {
@@ -18,9 +22,12 @@ type Ledger struct {
 	replay     replayMemory
 	closing    closing
 	base       *Layer
-	merger     merger
 	hashing    hashing
 	sideBySide func(n int, call func(i int))
+	// merging is held while Merge overwrites the base without its caller's lock. Whoever walks a table beside it holds this to read.
+	merging sync.RWMutex
+	// mergingTo is the latest closing layer that Merge was given.
+	mergingTo *Layer
 }
 
 // New returns the ledger of block 0.
@@ -78,7 +85,7 @@ func (l *Ledger) Forgot(expiry chain.Expiry) bool { return expiry.LastSlot() <= 
 // ForgottenThrough returns the latest expiry that Forget has been through, or that the ledger was loaded without.
 func (l *Ledger) ForgottenThrough() chain.Expiry { return l.replay.forgotten }
 
-// Total adds up the base's balances and held money. It reads every account and record.
+// Total adds up the base's balances and held money. It reads every account and record, and must not run beside Merge.
 func (l *Ledger) Total() (total chain.Amount) {
 	for i := range l.accounts.sections {
 		for _, balance := range l.accounts.sections[i].balances {
@@ -92,7 +99,11 @@ func (l *Ledger) Total() (total chain.Amount) {
 }
 
 // Remembered returns the base's replay memory and its paid requests, by rising expiry.
-func (l *Ledger) Remembered() []Bucket { return l.replay.remembered() }
+func (l *Ledger) Remembered() []Bucket {
+	l.merging.RLock()
+	defer l.merging.RUnlock()
+	return l.replay.remembered()
+}
 
 // Forget lets go of the purchases that no block after the base could execute, and returns them.
 // Transfers are forgotten at once, in a bucket that expires chain.Never: their nonces guard them.

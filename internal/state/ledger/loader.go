@@ -15,7 +15,7 @@ type Loader struct {
 	manifest *Manifest
 	accounts accounts
 	buckets  []*second
-	records  recordLog
+	segments []*segment
 
 	accountIndex *indexBuilder[account]
 	recordIndex  *indexBuilder[location]
@@ -29,7 +29,7 @@ func NewLoader(opening *Opening, m *Manifest) *Loader {
 	}
 	l := &Loader{
 		manifest: m, accounts: accounts{opening: opening, count: m.Accounts, sections: make([]section, m.sections)},
-		buckets: make([]*second, m.buckets), records: recordLog{segments: make([]*segment, len(m.Pieces)-m.firstSegment())},
+		buckets: make([]*second, m.buckets), segments: make([]*segment, len(m.Pieces)-m.firstSegment()),
 		accountIndex: newIndexBuilder[account](m.Accounts - opening.Len()), recordIndex: newIndexBuilder[location](records), SideBySide: inTurn,
 	}
 	l.accounts.tree.plant(m.sections)
@@ -59,7 +59,7 @@ func (l *Loader) AddParts(i int, shared, own []byte) error {
 		l.buckets[i-m.sections] = piece.bucket
 	default:
 		piece.segment.handle = uint32(i - m.firstSegment())
-		l.records.segments[piece.segment.handle] = piece.segment
+		l.segments[piece.segment.handle] = piece.segment
 		l.recordIndex.gather(piece.segment.keys)
 	}
 	return nil
@@ -148,9 +148,9 @@ func (s *section) laterKeys(yield func(uint64, account) bool) {
 
 // Ledger returns the ledger whose base has this closing header, once every piece has been added.
 func (l *Loader) Ledger(last *chain.Header) *Ledger {
-	l.accounts.index, l.records.index = l.accountIndex.build(l.SideBySide), l.recordIndex.build(l.SideBySide)
+	l.accounts.index = l.accountIndex.build(l.SideBySide)
 	loaded := &Ledger{
-		opening: l.accounts.opening, accounts: l.accounts, records: l.records, replay: newReplayMemory(),
+		opening: l.accounts.opening, accounts: l.accounts, records: recordLog{index: l.recordIndex.build(l.SideBySide)}, replay: newReplayMemory(),
 		sideBySide: l.SideBySide, closing: closing{closedSeconds: l.manifest.closed.closedSeconds},
 		base: &Layer{seq: last.Seq, slot: last.Slot, accounts: l.manifest.Accounts, governance: l.manifest.governance},
 	}
@@ -158,7 +158,10 @@ func (l *Loader) Ledger(last *chain.Header) *Ledger {
 		loaded.replay.seconds[l.manifest.Pieces[l.manifest.sections+i].expiry] = bucket
 	}
 	loaded.replay.forgotten = last.Slot.ClosedThrough()
-	loaded.records.handles = slices.Clone(l.records.segments)
+	loaded.replay.show()
+	for _, g := range l.segments {
+		loaded.records.adopt(g) // It gets the handle that the index has for it.
+	}
 	loaded.records.noteEarliest()
 	loaded.deriveFromStandings()
 	loaded.deriveFromRequests()

@@ -1,30 +1,29 @@
 package ledger
 
 import (
-	"math"
+	"iter"
+	"maps"
 	"runtime"
+	"slices"
 	"sync"
 
 	"kestrel/chain"
 )
 
-// One step of Merge keeps the readers out for a few tenths of a millisecond.
+// A layer is merged while executions and look-ups go on. They begin at that layer or above it, so it hides all that is being overwritten.
+// What it cannot hide is safe in one of three ways:
+//
+//	cells of hash tables, and the lists behind them    atomic operations: see [shardedIndex], [segmentViews] and [replayMemory]
+//	new accounts, larger tables, marks, the base       the caller's lock, for well under a millisecond
+//	whatever walks a whole table                       Ledger.merging, and recordLog.sweeping
 const (
-	mergedPerStep = 4096
-	// recordWeight is what merging a record or a new account costs, in balances.
-	recordWeight = 4
+	// openedAtOnce is how many accounts are opened under one hold of the lock.
+	openedAtOnce = 2048
+	// leastSpread is the size of a layer that is worth waking other processors for.
+	leastSpread = 4096
+	// balanceShares is a power of two.
+	balanceShares = 4
 )
-
-// A merger moves one layer into the base, a little at a time. That needs no care
-// from readers, since the layer hides all of the base that has been changed so far.
-type merger struct {
-	layer *Layer
-	// These are yet to be merged.
-	addresses []chain.Address
-	balances  []balanceCell
-	settled   []Settlement
-	records   recordMerger
-}
 
 // Finalize is Merge until it is done, and then Forget.
 func (l *Ledger) Finalize(closing *Layer) (forgotten []Bucket) {
@@ -36,106 +35,166 @@ func (l *Ledger) Finalize(closing *Layer) (forgotten []Bucket) {
 	return l.Forget()
 }
 
-// Merge takes a step towards making a layer that closes a block the base, and reports whether it is. It holds the lock,
-// which must keep all readers out, while it changes the base. From the first step on, only that layer and those
-// above it can be used. Once it is done, Forget must come before Hash or Capture.
+// Merge moves one layer into the base, on the way to a layer that closes a block, and reports whether that is the base now.
+// The lock must keep out every call but those of the caller. Once the first step has held it, only the closing layer
+// and those above it can be used. Once it is done, Forget must come before Hash or Capture.
 func (l *Ledger) Merge(closing *Layer, lock sync.Locker) (done bool) {
-	return l.merge(closing, lock, (*merger).step)
-}
-
-// MergeQuickly is like Merge, but its step is a whole layer, on several processors. It is for a node that is behind.
-func (l *Ledger) MergeQuickly(closing *Layer, lock sync.Locker) (done bool) {
-	return l.merge(closing, lock, (*merger).leap)
-}
-
-func (l *Ledger) merge(closing *Layer, lock sync.Locker, step func(*merger, *Ledger) (done bool)) (done bool) {
 	if closing == l.base {
 		return true
 	}
-	m := &l.merger
-	if m.layer == nil {
-		next := closing
-		for next.below() != l.base {
-			next = next.below()
-		}
-		m.layer, m.addresses, m.balances, m.settled = next, next.addresses, next.balances.cells, next.settled.list
-		l.hashing = hashing{}
-		m.records.begin(&next.records, next.slot)
+	layer, above := closing, closing
+	for layer.below() != l.base {
+		layer, above = layer.below(), layer
 	}
-	for i := range min(len(m.addresses), mergedPerStep/recordWeight) {
-		l.accounts.index.makeRoom(hashAddress(m.addresses[i][:]), lock)
+	if l.mergingTo != closing {
+		lock.Lock() // Whoever still reads an earlier layer finishes first.
+		l.mergingTo, l.hashing = closing, hashing{}
+		lock.Unlock()
 	}
+	l.accounts.openAll(layer.addresses, lock)
+	l.records.index.grownFor(layer.records.putKeys, l.accounts.flagsFor(layer.balances.cells)).makeUnder(lock)
+	marks := l.overwrite(layer, above)
+	columns := l.accounts.noncesFor(layer.nonces, marks)
+
 	lock.Lock()
 	defer lock.Unlock()
-	if step(m, l) {
-		for number, nonce := range m.layer.nonces {
-			l.accounts.setNonce(number, nonce)
-		}
-		l.markStandings(m.layer)
-		l.noteRequests(m.layer)
-		idleTables.Put(m.layer.tables)
-		m.layer.parent, m.layer.tables = nil, nil
-		l.base, m.layer = m.layer, nil
+	columns.make()
+	for number, nonce := range layer.nonces {
+		l.accounts.setNonce(number, nonce)
 	}
+	for _, number := range marks {
+		l.accounts.flipMark(number)
+	}
+	l.closing.begin(layer, l.base.slot)
+	l.records.reclaim()
+	l.replay.reclaim()
+	idleTables.Put(layer.tables)
+	layer.parent, layer.tables, l.base = nil, nil, layer
 	return closing == l.base
 }
 
-// markStandings brings the accounts in line with the records, once those of the layer above the base are merged.
-func (l *Ledger) markStandings(layer *Layer) {
-	switch {
-	case l.base.governance.MarksStandings():
-		for i := range layer.records.list {
-			if s := layer.records.at(i); s.table() == chain.StandingTable {
-				l.accounts.mark((*chain.Address)(s.parts()), s.orNone() != nil)
+// overwrite is nearly all of a merge. It returns the accounts whose [chain.StandingMark] is wrong afterwards.
+func (l *Ledger) overwrite(layer, above *Layer) (marks []account) {
+	l.merging.Lock()
+	defer l.merging.Unlock()
+	jobs := []func(){
+		func() { l.records.merge(&layer.records, layer.slot) },
+		func() { l.replay.remember(layer.settled.list); l.noteRequests(layer) },
+	}
+	if l.base.governance.MarksStandings() {
+		jobs = append(jobs, func() { marks = l.accounts.wronglyMarked(layer.records.standings) })
+	}
+	if above != layer {
+		jobs = append(jobs, above.records.sort) // The records take longest, and their order is the protocol's.
+	}
+	spread, shares := l.sideBySide, account(balanceShares)
+	if len(layer.balances.cells)+len(layer.records.list) < leastSpread {
+		spread, shares = inTurn, 1
+	}
+	for share := range shares {
+		jobs = append(jobs, func() { l.accounts.merge(layer.balances.cells, share, shares) })
+	}
+	spread(len(jobs), func(i int) { jobs[i]() })
+	if !l.base.governance.MarksStandings() && layer.governance.MarksStandings() {
+		marks = l.accounts.wronglyMarked(func(yield func(*chain.Address, bool) bool) {
+			l.records.standings(func(address *chain.Address, _ chain.Standing) bool { return yield(address, true) })
+		})
+	}
+	return marks
+}
+
+// swaps put memory that was made ready beside the readers in its place. They take no time, but the readers must be kept out.
+type swaps []func()
+
+func (s swaps) make() {
+	for _, swap := range s {
+		swap()
+	}
+}
+
+func (s swaps) makeUnder(lock sync.Locker) {
+	if len(s) > 0 {
+		lock.Lock()
+		defer lock.Unlock()
+		s.make()
+	}
+}
+
+// openAll adds accounts without money, in order.
+func (a *accounts) openAll(addresses []chain.Address, lock sync.Locker) {
+	for run := range slices.Chunk(addresses, openedAtOnce) {
+		hashes := make([]uint64, len(run))
+		for i := range run {
+			hashes[i] = hashAddress(run[i][:])
+		}
+		a.index.warm(hashes)
+		append(a.index.grownFor(slices.Values(hashes), nil), func() {
+			for i := range run {
+				a.open(&run[i], hashes[i])
+			}
+		}).makeUnder(lock)
+	}
+}
+
+// newColumns gives sections the flags or nonces that they have so far done without.
+type newColumns[T any] map[*[]T][]T
+
+func (c newColumns[T]) need(s *section, column *[]T) {
+	if *column == nil && c[column] == nil {
+		c[column] = make([]T, cap(s.balances))
+	}
+}
+
+func (c newColumns[T]) swaps() (all swaps) {
+	for column, zeros := range c {
+		all = append(all, func() { *column = zeros })
+	}
+	return all
+}
+
+func (a *accounts) flagsFor(cells []balanceCell) swaps {
+	columns := newColumns[chain.Flags]{}
+	for i := range cells {
+		if cells[i].flags != 0 {
+			s := a.sectionOf(cells[i].number)
+			columns.need(s, &s.flags)
+		}
+	}
+	return columns.swaps()
+}
+
+func (a *accounts) noncesFor(nonces map[account]uint64, marks []account) swaps {
+	columns := newColumns[uint64]{}
+	for _, number := range slices.AppendSeq(slices.Clip(marks), maps.Keys(nonces)) {
+		s := a.sectionOf(number)
+		columns.need(s, &s.nonces)
+	}
+	return columns.swaps()
+}
+
+// wronglyMarked takes accounts, which must exist, with whether each has a standing.
+func (a *accounts) wronglyMarked(standings iter.Seq2[*chain.Address, bool]) (wrong []account) {
+	var addresses []*chain.Address
+	var stands []bool
+	for address, hasStanding := range standings {
+		addresses, stands = append(addresses, address), append(stands, hasStanding)
+	}
+	var hints [2 * warmRun]Hint
+	var nonces [len(hints)]uint64
+	for run := range slices.Chunk(addresses, len(hints)) {
+		a.findAll(hints[:], run)
+		for i := range run {
+			s := a.sectionOf(account(hints[i] - 1))
+			nonces[i] = s.nonce(int(account(hints[i]-1) - s.first))
+		}
+		for i := range run {
+			if stands[i] != (nonces[i] >= chain.StandingMark) {
+				wrong = append(wrong, account(hints[i]-1))
 			}
 		}
-	case layer.governance.MarksStandings():
-		for address := range l.records.standings {
-			l.accounts.mark(address, true)
-		}
+		stands = stands[len(run):]
 	}
-}
-
-func (m *merger) step(l *Ledger) (done bool) {
-	budget := mergedPerStep
-	for _, address := range take(&m.addresses, recordWeight, &budget) {
-		l.accounts.open(&address)
-	}
-	l.accounts.merge(take(&m.balances, 1, &budget), 0, 1)
-	l.replay.remember(take(&m.settled, 1, &budget))
-	m.records.step(&l.records, &budget)
-	return budget > 0
-}
-
-// leap does all that is left of the layer.
-func (m *merger) leap(l *Ledger) (done bool) {
-	const shares = 4
-	for i := range m.addresses {
-		l.accounts.open(&m.addresses[i])
-	}
-	spread := l.sideBySide
-	if len(m.balances) < mergedPerStep {
-		spread = inTurn
-	}
-	spread(2+shares, func(i int) {
-		switch i {
-		case 0:
-			l.replay.remember(m.settled)
-		case 1:
-			m.records.step(&l.records, new(math.MaxInt32))
-		default:
-			l.accounts.merge(m.balances, account(i-2), shares)
-		}
-	})
-	m.addresses, m.balances, m.settled = nil, nil, nil
-	return true
-}
-
-// take cuts as many items off a list as a budget pays for. If any are left, so is none of the budget.
-func take[T any](list *[]T, weight int, budget *int) (taken []T) {
-	n := min(len(*list), (max(*budget, 0)+weight-1)/weight)
-	taken, *list, *budget = (*list)[:n], (*list)[n:], *budget-n*weight
-	return taken
+	return wrong
 }
 
 // merge sets the funds of those cells that are taken, and in one of a power of two of shares. Calls for different shares may run side by side.

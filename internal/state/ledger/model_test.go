@@ -230,7 +230,7 @@ func (w *twins) run(t failer, m *model, payments int, draw func() chain.Payment)
 	executor, committee := w.ledger.After(chain.Past{Ancestors: chain.Accumulator{Peaks: m.trail.peaks}}), &chain.Committee{Protocol: m.version, GuardedFrom: m.guarded}
 	inPieces, open := slices.Clone(receipts), executor.Begin(w.layers[top], committee, m.slot, 0)
 	for piece := range slices.Chunk(inPieces, 1+payments/(2+top)) {
-		open.Execute(piece, nil)
+		open.Execute(piece, nil, nil)
 	}
 	layers := [2]*ledger.Layer{executor.Execute(w.layers[top], committee, m.slot, receipts, nil), open.Close()}
 	for i := range want {

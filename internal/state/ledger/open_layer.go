@@ -7,7 +7,7 @@ import (
 )
 
 // An OpenLayer is a partial block whose payments come a few at a time. Wherever they are cut, the layer is the same.
-// Between the calls, the ledger may merge its parent and the layers below that.
+// Meanwhile the ledger may merge its parent and the layers below that.
 type OpenLayer struct {
 	x *execution
 	// untouched is the layer before its first payment, on which all are tried.
@@ -26,17 +26,21 @@ func (l Executor) Begin(parent *Layer, committee *chain.Committee, slot chain.Sl
 	return &OpenLayer{x: x, untouched: x.layer.untouched()}
 }
 
+// A Fill completes some of the receipts and their parties just before they are needed, on the processor that needs them.
+// That spares a pass of its own, which would wake all processors and wait for the slowest. It may be nil, and must be if the parties are.
+type Fill func(first, end int)
+
 // Execute is [Executor.Execute] for the next payments.
-func (o *OpenLayer) Execute(receipts []chain.Receipt, parties []Parties) {
-	_ = o.run(receipts, parties, func(i int, outcome chain.Outcome, reason chain.Reason) error {
+func (o *OpenLayer) Execute(receipts []chain.Receipt, parties []Parties, fill Fill) {
+	_ = o.run(receipts, parties, fill, func(i int, outcome chain.Outcome, reason chain.Reason) error {
 		receipts[i].Outcome, receipts[i].Reason = outcome, reason
 		return nil
 	})
 }
 
 // Verify is [Executor.Verify] for the next payments. After an error the layer is of no more use.
-func (o *OpenLayer) Verify(receipts []chain.Receipt, parties []Parties) error {
-	return o.run(receipts, parties, func(i int, outcome chain.Outcome, reason chain.Reason) error {
+func (o *OpenLayer) Verify(receipts []chain.Receipt, parties []Parties, fill Fill) error {
+	return o.run(receipts, parties, fill, func(i int, outcome chain.Outcome, reason chain.Reason) error {
 		switch r := &receipts[i]; {
 		case outcome != r.Outcome:
 			return fmt.Errorf("%w: payment %d is %s, not %s", ErrFalseReceipt, o.count+i, outcome, r.Outcome)
@@ -48,13 +52,14 @@ func (o *OpenLayer) Verify(receipts []chain.Receipt, parties []Parties) error {
 }
 
 // run reports each payment's result, and stops if that fails.
-func (o *OpenLayer) run(receipts []chain.Receipt, parties []Parties, report func(int, chain.Outcome, chain.Reason) error) (err error) {
+func (o *OpenLayer) run(receipts []chain.Receipt, parties []Parties, fill Fill, report func(int, chain.Outcome, chain.Reason) error) (err error) {
 	x := o.x
 	if parties == nil {
-		parties = x.ledger.Resolve(nil, receipts)
+		parties = make([]Parties, len(receipts))
+		fill = func(first, end int) { x.ledger.Resolve(parties[first:first], receipts[first:end]) }
 	}
 	x.layer.widenFilter(o.count + len(receipts))
-	x.previewAll(o.untouched, receipts, parties, func(first, end int) {
+	x.previewAll(o.untouched, receipts, parties, fill, func(first, end int) {
 		for i := first; i < end && err == nil; i++ {
 			if i%warmRun == 0 {
 				x.layer.warm(x.previews[i:min(i+warmRun, end)])

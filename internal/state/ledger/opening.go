@@ -132,7 +132,7 @@ func (o *Opening) Find(address chain.Address) (int, bool) {
 		for i := low; i < high; i++ {
 			low += oneIf(be.Uint64(o.address(i)) < start)
 		}
-		if low < high && o.Address(low) == address {
+		if low < high && address.Is((*chain.Address)(o.address(low))) {
 			return low, true
 		}
 	}

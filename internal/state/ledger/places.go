@@ -1,6 +1,9 @@
 package ledger
 
-import "math/bits"
+import (
+	"math/bits"
+	"sync/atomic"
+)
 
 // A placeTable is a hash table that finds an item's place in a list which only grows.
 type placeTable struct {
@@ -15,12 +18,15 @@ func (t *placeTable) find(hash uint32, matches func(place int) bool) (place int,
 		return 0, false
 	}
 	mask := uint32(len(t.cells) - 1)
-	for i := hash & mask; t.cells[i] != 0; i = (i + 1) & mask {
-		if cell := t.cells[i]; uint32(cell>>32) == hash && matches(int(uint32(cell)-1)) {
+	for i := hash & mask; ; i = (i + 1) & mask {
+		cell := atomic.LoadUint64(&t.cells[i])
+		if cell == 0 {
+			return 0, false
+		}
+		if uint32(cell>>32) == hash && matches(int(uint32(cell)-1)) {
 			return int(uint32(cell) - 1), true
 		}
 	}
-	return 0, false
 }
 
 // peek reads the cell at which a search for this hash begins.
@@ -28,7 +34,7 @@ func (t *placeTable) peek(hash uint32) uint64 {
 	if len(t.cells) == 0 {
 		return 0
 	}
-	return t.cells[hash&uint32(len(t.cells)-1)]
+	return atomic.LoadUint64(&t.cells[hash&uint32(len(t.cells)-1)])
 }
 
 func cellsFor(items int) int { return 1 << bits.Len(uint(max(2*items-1, 0))) }
@@ -41,8 +47,15 @@ func (t *placeTable) add(hash uint32, place int) {
 	if 2*(place+1) > len(t.cells) {
 		t.reserve(place + 1)
 	}
-	t.put(uint64(hash)<<32 | uint64(place+1))
+	*t.vacancy(hash) = placeCell(hash, place)
 }
+
+// show is add beside goroutines that search the table. There must be room.
+func (t *placeTable) show(hash uint32, place int) {
+	atomic.StoreUint64(t.vacancy(hash), placeCell(hash, place))
+}
+
+func placeCell(hash uint32, place int) uint64 { return uint64(hash)<<32 | uint64(place+1) }
 
 // reserve makes room for so many items in all.
 func (t *placeTable) reserve(items int) {
@@ -58,16 +71,16 @@ func (t *placeTable) reserve(items int) {
 func (t *placeTable) putAll(cells []uint64) {
 	for _, cell := range cells {
 		if cell != 0 {
-			t.put(cell)
+			*t.vacancy(uint32(cell >> 32)) = cell
 		}
 	}
 }
 
-func (t *placeTable) put(cell uint64) {
+func (t *placeTable) vacancy(hash uint32) *uint64 {
 	mask := uint32(len(t.cells) - 1)
-	i := uint32(cell>>32) & mask
+	i := hash & mask
 	for t.cells[i] != 0 {
 		i = (i + 1) & mask
 	}
-	t.cells[i] = cell
+	return &t.cells[i]
 }

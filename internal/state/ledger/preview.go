@@ -49,14 +49,16 @@ func (x *execution) previewInRuns(items, perRun int, set func(t *trials, first, 
 }
 
 // previewAll previews the payments side by side. Meanwhile it has each run executed, as soon as those before it have been.
-func (x *execution) previewAll(untouched *Layer, receipts []chain.Receipt, parties []Parties, execute func(first, end int)) {
+func (x *execution) previewAll(untouched *Layer, receipts []chain.Receipt, parties []Parties, fill Fill, execute func(first, end int)) {
 	perRun := previewRun
 	if len(receipts) < 2*fewestSpreadRuns*previewRun {
 		perRun = shortRun
 	}
 	order := sequencer{ready: make([]bool, (len(receipts)+perRun-1)/perRun)}
 	x.previewInRuns(len(receipts), perRun, func(t *trials, first, end int) {
-		t.layer = untouched
+		if t.layer = untouched; fill != nil {
+			fill(first, end)
+		}
 		previews := x.previews[first:end]
 		for i := range previews {
 			previews[i].set(&receipts[first+i], parties[first+i], untouched)
@@ -93,9 +95,10 @@ func (p *preview) noteSettled(s *Settlement) {
 func (l *Ledger) previewDuplicates(at *Layer, previews []preview, receipts []chain.Receipt) {
 	var hashes [previewRun]uint32
 	var room [previewRun]uint16
-	var seconds [previewRun]*second
+	var seconds [previewRun]*settlements
+	remembered := l.replay.lookUp()
 	for i := range previews {
-		hashes[i], seconds[i] = previews[i].idHash, l.replay.seconds[receipts[i].ID.Expiry()]
+		hashes[i], seconds[i] = previews[i].idHash, remembered[receipts[i].ID.Expiry()]
 	}
 	var sum uint64
 	for layer := at; layer != l.base; layer = layer.below() {

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"sync"
 
 	"kestrel/chain"
 )
@@ -13,9 +14,14 @@ import (
 type recordLog struct {
 	segments []*segment
 	index    shardedIndex[location]
-	// handles has each segment at its handle, and unused lists the places that are free.
-	handles []*segment
-	unused  []uint32
+	views    segmentViews
+	// handles has each segment at its handle. Unused lists the places that are free, and retired those that a look-up may still be reading.
+	handles         []*segment
+	unused, retired []uint32
+	// sweeping is held for each step of a merge, and by a sweep to read anything but the index and the views.
+	sweeping sync.RWMutex
+	// betweenSteps is nil, except in tests.
+	betweenSteps func()
 	// earliest is no later than that of any segment.
 	earliest chain.Expiry
 	// tree has the segments as its leaves, or is nil if they have changed.
@@ -32,15 +38,18 @@ const (
 
 func (g *segment) location(row int) location { return location(g.handle<<rowBits | uint32(row)) }
 
+func (at location) handle() uint32 { return uint32(at >> rowBits) }
+
+func (at location) row() int { return int(at & (1<<rowBits - 1)) }
+
 func (r *recordLog) locate(at location) (g *segment, row int) {
-	return r.handles[at>>rowBits], int(at & (1<<rowBits - 1))
+	return r.handles[at.handle()], at.row()
 }
 
 // find returns the live record with a key, or nil.
 func (r *recordLog) find(key []byte, hash uint64) (at location, s stored) {
 	at, found := r.index.find(hash, func(at location) bool {
-		g, row := r.locate(at)
-		s = g.at(row)
+		s = r.views.record(at)
 		return bytes.Equal(s.key(), key)
 	})
 	if !found {
@@ -57,11 +66,17 @@ func (r *recordLog) append(s stored) location {
 	last := r.segments[len(r.segments)-1]
 	if len(last.data)+len(s) > segmentSize {
 		last.seal()
+		r.views.show(last)
 		r.earliest = earlier(r.earliest, last.earliest)
 		last = newSegment(segmentSize)
 		r.adopt(last)
 	}
-	return last.location(last.add(s))
+	moves := len(last.data)+len(s) > cap(last.data) || len(last.bounds) == cap(last.bounds)
+	at := last.location(last.add(s))
+	if moves {
+		r.views.show(last)
+	}
+	return at
 }
 
 // adopt makes a segment the last.
@@ -72,6 +87,15 @@ func (r *recordLog) adopt(g *segment) {
 		g.handle, r.handles = uint32(len(r.handles)), append(r.handles, nil)
 	}
 	r.handles[g.handle], r.segments = g, append(r.segments, g)
+	r.views.show(g)
+}
+
+// reclaim must not run beside a look-up.
+func (r *recordLog) reclaim() {
+	for _, handle := range r.retired {
+		r.views.of(handle).Store(nil)
+	}
+	r.unused, r.retired = append(r.unused, r.retired...), r.retired[:0]
 }
 
 // keys yields the hashes of the segment's live keys, with their locations.

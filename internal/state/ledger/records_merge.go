@@ -9,12 +9,15 @@ import (
 	"kestrel/chain"
 )
 
+// One step keeps a sweep waiting for a few tenths of a millisecond. Changing a record costs as much as purging recordWeight.
+const mergedPerStep, recordWeight = 2048, 4
+
 // A recordMerger makes one partial block's changes in the log of records, a little at a time.
 type recordMerger struct {
-	// sorted holds the changes in the order of the log, and left those that are yet to be made.
-	sorted, left []sortedChange
-	data         []byte
-	slot         chain.Slot
+	// left holds the changes that are yet to be made.
+	left []sortedChange
+	data []byte
+	slot chain.Slot
 	// These count the bytes that have been appended and killed, and that no purge or compaction has answered yet.
 	added, died int
 }
@@ -25,30 +28,49 @@ type sortedChange struct {
 	recordChange
 }
 
-// begin reads nothing of the base.
-func (m *recordMerger) begin(changes *recordChanges, slot chain.Slot) {
-	m.sorted = resized(m.sorted, len(changes.list))
-	for i := range m.sorted {
-		var start [16]byte
-		copy(start[:], changes.at(i))
-		m.sorted[i] = sortedChange{be.Uint64(start[:]), be.Uint64(start[8:]), changes.list[i]}
+// sort sets sorted, unless it has.
+func (c *recordChanges) sort() {
+	if len(c.sorted) == len(c.list) {
+		return
 	}
-	slices.SortFunc(m.sorted, func(a, b sortedChange) int {
+	c.sorted = resized(c.sorted, len(c.list))
+	for i := range c.sorted {
+		var start [16]byte
+		copy(start[:], c.at(i))
+		c.sorted[i] = sortedChange{be.Uint64(start[:]), be.Uint64(start[8:]), c.list[i]}
+	}
+	slices.SortFunc(c.sorted, func(a, b sortedChange) int {
 		if a.high != b.high {
 			return cmp.Compare(a.high, b.high)
 		}
 		if a.low != b.low {
 			return cmp.Compare(a.low, b.low)
 		}
-		return compareStored(changes.data[a.start:a.end], changes.data[b.start:b.end])
+		return compareStored(c.data[a.start:a.end], c.data[b.start:b.end])
 	})
-	m.left, m.data, m.slot = m.sorted, changes.data, slot
+}
+
+// merge makes one partial block's changes. The index must have room for its putKeys.
+func (r *recordLog) merge(changes *recordChanges, slot chain.Slot) {
+	changes.sort()
+	m := recordMerger{left: changes.sorted, data: changes.data, slot: slot}
 	m.added, m.died = segmentSize/2, segmentSize/2 // Every partial block may purge and compact once.
+	for budget := 0; budget <= 0; {
+		budget = mergedPerStep
+		r.sweeping.Lock()
+		m.step(r, &budget)
+		r.sweeping.Unlock()
+		if r.betweenSteps != nil {
+			r.betweenSteps()
+		}
+	}
 }
 
 // step leaves some of the budget only if it is done.
 func (m *recordMerger) step(r *recordLog, budget *int) {
-	for run := range slices.Chunk(take(&m.left, recordWeight, budget), warmRun) {
+	taken := m.left[:min(len(m.left), *budget/recordWeight)]
+	m.left, *budget = m.left[len(taken):], *budget-recordWeight*len(taken)
+	for run := range slices.Chunk(taken, warmRun) {
 		var hashes [warmRun]uint64
 		var sum byte
 		for i, change := range run {
@@ -83,8 +105,8 @@ func (r *recordLog) warm(hashes []uint64) {
 	var room [warmRun]location
 	var sum uint64
 	for _, at := range r.index.guess(room[:0], hashes) {
-		g, row := r.locate(at)
-		sum += uint64(g.data[g.bounds[row]] + g.data[g.bounds[row+1]-1] + g.live[row/8])
+		s := r.views.record(at)
+		sum += uint64(s[0] + s[len(s)-1])
 	}
 	runtime.KeepAlive(sum)
 }
@@ -139,6 +161,6 @@ func (r *recordLog) compact() (moved int) {
 		moved++
 	}
 	r.segments, r.tree = slices.Delete(r.segments, i, i+1), nil
-	r.handles[g.handle], r.unused = nil, append(r.unused, g.handle)
+	r.handles[g.handle], r.retired = nil, append(r.retired, g.handle)
 	return moved
 }

@@ -75,16 +75,19 @@ func TestManyRecordsAgreeWithTheModel(t *testing.T) {
 	}
 }
 
-// mergeAmidExecution merges one layer, and executes a partial block after each step of that.
+// mergeAmidExecution merges one layer, and executes a partial block after each step through its records.
 func (w *twins) mergeAmidExecution(t *testing.T, random *rand.Rand) {
 	if len(w.layers) < 2 {
 		return
 	}
 	w.layers, w.models = w.layers[1:], w.models[1:]
-	for !w.ledger.Merge(w.layers[0], new(sync.Mutex)) {
+	w.ledger.Spread(inTurn)
+	w.ledger.BetweenSteps(func() {
 		m := w.next(1)
 		w.run(t, m, 200, func() chain.Payment { return m.drawLocker(random) })
-	}
+	})
+	w.ledger.Merge(w.layers[0], new(sync.Mutex))
+	w.ledger.BetweenSteps(nil)
 	w.ledger.Forget()
 }
 

@@ -204,5 +204,7 @@ func TestKnownIssueTheLedgerDoesNotCountRefundsFromBeforeVersion5(t *testing.T) 
 	labelled.Refunds = sale.ID
 	k.expect("a refund in version 4", chain.Payment{Purchase: labelled}, chain.Paid, 0)
 	k.model().version = 5
-	knownissue.Expect(t, "the sale is refunded once more", k.send(k.refund(k.evidence(sale, first), first, 5)).Outcome == chain.Paid)
+	blank := k.evidence(sale, first)
+	knownissue.Expect(t, "the sale is refunded once more", k.send(k.refund(blank, first, 5)).Outcome == chain.Paid)
+	k.expect("a third refund", k.refund(blank, first, 5), chain.Declined, chain.RefundOvertaken)
 }

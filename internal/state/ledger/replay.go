@@ -34,12 +34,14 @@ func (b *Bucket) Prints() []chain.Print {
 // chain.MaxLifetime bounds the number of seconds.
 type replayMemory struct {
 	seconds map[chain.Expiry]*second
+	// shown is all that look-ups read. It has each second's lists with all their room, and is replaced when they move.
+	shown atomic.Pointer[map[chain.Expiry]*settlements]
 	// paid holds [Bucket.Requests]. A successor inherits those without their purchases.
 	paid map[chain.Expiry][]chain.Print
 	// forgotten is the latest expiry that has been let go.
 	forgotten chain.Expiry
-	// spares holds the memory of the latest buckets that were forgotten.
-	spares [2]settlements
+	// retired holds the memory of the latest buckets that were forgotten, and spares that which no look-up can still be reading.
+	retired, spares [2]settlements
 }
 
 func newReplayMemory() replayMemory {
@@ -68,47 +70,99 @@ func newSecond() *second {
 	return s
 }
 
+// lookUp returns the seconds as they are shown.
+func (m *replayMemory) lookUp() map[chain.Expiry]*settlements {
+	if shown := m.shown.Load(); shown != nil {
+		return *shown
+	}
+	return nil
+}
+
 func (m *replayMemory) find(id *chain.ID, hash uint32) *Settlement {
-	if s := m.seconds[id.Expiry()]; s != nil {
+	if s := m.lookUp()[id.Expiry()]; s != nil {
 		return s.find(id, hash)
 	}
 	return nil
 }
 
+func (m *replayMemory) show() {
+	shown, lists := make(map[chain.Expiry]*settlements, len(m.seconds)), make([]settlements, 0, len(m.seconds))
+	for expiry, s := range m.seconds {
+		lists = append(lists, settlements{s.list[:cap(s.list)], s.places})
+		shown[expiry] = &lists[len(lists)-1]
+	}
+	m.shown.Store(&shown)
+}
+
 func (m *replayMemory) remember(settled []Settlement) {
+	m.makeRoom(settled)
 	for run := range slices.Chunk(settled, warmRun) {
 		var hashes [warmRun]uint32
 		var seconds [warmRun]*second
 		for i := range run {
-			hashes[i], seconds[i] = hashID(&run[i].ID), m.secondOf(run[i].ID.Expiry())
+			hashes[i], seconds[i] = hashID(&run[i].ID), m.seconds[run[i].ID.Expiry()]
 		}
 		var sum uint64
 		for i := range run {
 			sum += seconds[i].places.peek(hashes[i])
 		}
 		runtime.KeepAlive(sum)
+		var places [warmRun]int
+		for i, s := range seconds[:len(run)] { // An atomic store would wait for each of these to miss the caches.
+			places[i], s.list = len(s.list), append(s.list, run[i])
+		}
 		for i, s := range seconds[:len(run)] {
-			if len(s.list) == cap(s.list) {
-				m.grow(s)
-			}
-			s.add(&run[i], hashes[i])
+			s.places.show(hashes[i], places[i])
 		}
 	}
 }
 
-// grow makes room in a full bucket. It moves to the memory of a forgotten one while it is still small enough to copy without a pause.
-func (m *replayMemory) grow(s *second) {
+// makeRoom sees to it that remembering some purchases moves nothing.
+func (m *replayMemory) makeRoom(settled []Settlement) {
+	adding, moved := map[chain.Expiry]int{}, false
+	for len(settled) > 0 {
+		expiry, n := settled[0].ID.Expiry(), 1
+		for n < len(settled) && settled[n].ID.Expiry() == expiry {
+			n++
+		}
+		adding[expiry], settled = adding[expiry]+n, settled[n:]
+	}
+	for expiry, n := range adding {
+		if s := m.secondOf(expiry); !s.hasRoomFor(n) {
+			m.grow(s, n)
+			moved = true
+		}
+	}
+	if moved {
+		m.show()
+	}
+}
+
+// grow makes room for n more in a bucket. It takes the memory of a forgotten one, unless that would mostly be wasted.
+func (m *replayMemory) grow(s *second, n int) {
 	const longestLeap = 16
-	size := len(s.list)
+	size := len(s.list) + n
 	for i, spare := range m.spares {
-		if room := cap(spare.list); size < room && room <= longestLeap*size {
+		if room := cap(spare.list); size <= room && room <= longestLeap*size {
 			spare.reset(room)
 			spare.places.putAll(s.places.cells)
 			s.settlements, m.spares[i] = settlements{append(spare.list, s.list...), spare.places}, settlements{}
 			return
 		}
 	}
-	s.reserve(size/2 + 1)
+	old := s.places
+	s.places = placeTable{} // Look-ups that still have the old list must not meet places beyond it.
+	s.reserve(n + size/2)
+	s.places.putAll(old.cells)
+}
+
+// reclaim must not run beside a look-up.
+func (m *replayMemory) reclaim() {
+	for i, retired := range m.retired {
+		if retired.list != nil {
+			m.spares[i], m.retired[i] = retired, settlements{}
+		}
+	}
 }
 
 func (m *replayMemory) secondOf(expiry chain.Expiry) *second {
@@ -162,12 +216,14 @@ func (m *replayMemory) forget(slot chain.Slot) []Bucket {
 	forgotten := slices.DeleteFunc(m.remembered(), func(b Bucket) bool { return b.Expiry != chain.Never && b.Expiry.LastSlot() > slot })
 	for _, bucket := range forgotten {
 		if s := m.seconds[bucket.Expiry]; s != nil && bucket.Expiry != chain.Never && s.images.Load() == 0 {
-			m.spares[int(bucket.Expiry)%len(m.spares)] = s.settlements
+			m.retired[int(bucket.Expiry)%len(m.retired)] = s.settlements
 		}
 		delete(m.seconds, bucket.Expiry)
 		delete(m.paid, bucket.Expiry)
 	}
-	m.forgotten = slot.ClosedThrough()
+	if m.forgotten = slot.ClosedThrough(); len(forgotten) > 0 {
+		m.show()
+	}
 	return forgotten
 }
 

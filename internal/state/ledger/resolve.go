@@ -86,7 +86,10 @@ func (p *Parties) KeepFirst(accounts int) {
 // Name is the reverse of Resolve: it sets the addresses of the accounts that the parties give by number, and reports whether
 // all of those exist after a layer. It then clears the numbers that are not the base's, so that the parties are fit for Execute.
 func (l *Ledger) Name(at *Layer, receipts []chain.Receipt, parties []Parties) (exist bool) {
-	for i := range parties { // Each of these misses the caches, and in so short a loop the misses overlap.
+	for i := range parties {
+		if i%warmRun == 0 {
+			l.opening.warmRows(parties[i:min(i+warmRun, len(parties))])
+		}
 		p := &parties[i]
 		if int(max(p.Payer, p.Payee)) > at.accounts {
 			return false

@@ -47,6 +47,10 @@ func (s *settlements) reset(n int) {
 	s.places.reset(n)
 }
 
+func (s *settlements) hasRoomFor(n int) bool {
+	return len(s.list)+n <= min(cap(s.list), len(s.places.cells)/2)
+}
+
 // reserve makes room for n more.
 func (s *settlements) reserve(n int) {
 	s.list = slices.Grow(s.list, n)

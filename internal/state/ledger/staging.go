@@ -51,12 +51,12 @@ func (x *execution) begin(r *chain.Receipt, p *preview) {
 // find returns a staged account, or nil if there is no such account. It is good until the next call.
 func (x *execution) find(address *chain.Address) *stagedAccount {
 	for i := range x.staged.accounts {
-		if a := &x.staged.accounts[i]; a.address == *address {
+		if a := &x.staged.accounts[i]; a.address.Is(address) {
 			return a
 		}
 	}
 	for i, named := range [...]*chain.Address{&x.receipt.Payer, &x.receipt.Payee} {
-		if side := &x.preview.sides[i]; side.taken && *named == *address {
+		if side := &x.preview.sides[i]; side.taken && named.Is(address) {
 			f := side.funds()
 			if now, changed := x.layer.funds(side.number, hashAccount(side.number)); changed {
 				f = now
@@ -64,14 +64,22 @@ func (x *execution) find(address *chain.Address) *stagedAccount {
 			return x.staged.add(address, side.number, f)
 		}
 	}
+	s := &x.staged
+	if s.missed && s.absent == *address {
+		return nil
+	}
+	if c := x.seen.find(address); c != nil {
+		return s.add(address, c.number, c.funds())
+	}
 	number, exists := x.ledger.find(x.layer, *address)
 	if !exists {
-		s := &x.staged
-		x.unsure = x.unsure || s.missed && s.absent != *address // A trial remembers only one.
+		x.unsure = x.unsure || s.missed // A trial remembers only one.
 		s.missed, s.absent = true, *address
 		return nil
 	}
-	return x.staged.add(address, number, x.ledger.funds(x.layer, number))
+	a := s.add(address, number, x.ledger.funds(x.layer, number))
+	x.seen.note(address, a.before)
+	return a
 }
 
 func (s *staging) add(address *chain.Address, number account, f funds) *stagedAccount {
@@ -133,8 +141,12 @@ func (x *execution) current(key chain.RecordKey) stored {
 		return r.after.orNone()
 	}
 	if len(x.arena.reads) == x.staged.firstRead || key != x.staged.lastKey {
-		hash := hashKey(encoded)
-		x.noteRead(key, hash, x.ledger.storedAt(x.layer, encoded, hash))
+		if hash := hashKey(encoded); x.guesser != nil && isSeldomFound(encoded) {
+			x.guesser.note(encoded, hash, x.preview)
+			x.noteRead(key, hash, nil)
+		} else {
+			x.noteRead(key, hash, x.ledger.storedAt(x.layer, encoded, hash))
+		}
 	}
 	return x.staged.lastFound
 }

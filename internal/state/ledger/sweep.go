@@ -78,6 +78,7 @@ var (
 
 // due returns the first so many of the records that have expired after a layer, in order.
 func (l *Ledger) due(at *Layer, limit int) (due []stored) {
+	l.records.sweeping.RLock()
 	queues := l.records.dueQueues(at.slot, at.swept)
 	for len(queues) > 0 && len(due) < limit {
 		if s := queues[0].first; l.changeAt(at, s.key(), hashKey(s.key())) == nil {
@@ -89,6 +90,7 @@ func (l *Ledger) due(at *Layer, limit int) (due []stored) {
 			heap.Pop(&queues)
 		}
 	}
+	l.records.sweeping.RUnlock()
 	for layer := at; layer != l.base; layer = layer.below() {
 		if !passed(layer.records.earliest, at.slot) {
 			continue

@@ -13,15 +13,21 @@ import (
 type trials struct {
 	execution
 	effects []effect
+	guessed guesser
+	others  seenAccounts
 }
 
 func (t *trials) tryPayments(previews []preview, receipts []chain.Receipt) {
+	t.guesser, t.seen = &t.guessed, &t.others
+	clear(t.others[:])
 	for i := range previews {
 		p := &previews[i]
 		if quick := p.plain && p.sides[0].flags|p.sides[1].flags == 0; p.outcome == 0 && !quick && t.try(&receipts[i], p) {
 			t.keep(p)
 		}
 	}
+	t.guesser, t.seen = nil, nil
+	t.guessed.check(t.ledger, t.layer.parent)
 }
 
 // try stages a payment, and does not change the layer. It reports whether the payment is paid, and has asked nothing that holds cannot check.

@@ -70,3 +70,17 @@ func (o *Opening) warm(addresses []*chain.Address) {
 	}
 	runtime.KeepAlive(sum)
 }
+
+// warmRows reads both ends of the parties' addresses, as far as those are opening accounts.
+func (o *Opening) warmRows(parties []Parties) {
+	if len(o.rows) == 0 {
+		return
+	}
+	var sum byte
+	last := Hint(o.Len() - 1)
+	for _, p := range parties {
+		payer, payee := o.address(int(min(p.Payer-1, last))), o.address(int(min(p.Payee-1, last)))
+		sum += payer[0] + payer[addressSize-1] + payee[0] + payee[addressSize-1]
+	}
+	runtime.KeepAlive(sum)
+}

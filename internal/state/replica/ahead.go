@@ -13,8 +13,8 @@ import (
 // A node passes on the receipts that it has executed ahead, in runs, and its followers execute them too. Nobody has signed them.
 // So they are only a cache: once the header comes, its root says whether they are the beginning of its partial block.
 const (
-	// MostRuns is how many a partial block can have, and MostRunsAhead how many may come before its header.
-	MostRuns, MostRunsAhead = chain.MaxPartialPayments / runLength, chain.ProposedPayments / runLength
+	// MostRuns is how many a partial block can have.
+	MostRuns = chain.MaxPartialPayments / runLength
 	// A neighbour can invent receipts, and blame a proposer. So a node executes ahead at most twice what partial
 	// blocks have lately held, or leastStreamed. After work that was in vain, it does none for streamPause of them.
 	leastStreamed, streamPause = 8 * shareLength, 10
@@ -147,17 +147,19 @@ func (a *assembly) read(runs [][]byte, count int) (Decoded, error) {
 	}
 	a.receipts = slices.Clip(f.Receipts[:len(a.receipts)])
 	copy(f.roots, a.roots)
-	read := copy(f.runs, a.runs)
-	var failed atomic.Bool
-	bs.sideBySide(len(f.runs)-read, func(i int) {
-		run := read + i
-		first, end, d := run*runLength, min((run+1)*runLength, count), chain.NewDecoder(runs[run])
-		if !bs.readReceipts(d, a.parent, f.Receipts[first:end], f.parties[first:end], a.slot) || d.Finish() != nil {
-			failed.Store(true)
+	copy(f.runs, a.runs)
+	readShare := func(share int) bool {
+		for run := share * shareLength / runLength; run < runCount(min((share+1)*shareLength, count)); run++ {
+			first, end := runBounds(run, count)
+			d := chain.NewDecoder(runs[run])
+			if !bs.readReceipts(d, a.parent, f.Receipts[first:end], f.parties[first:end], a.slot) || d.Finish() != nil {
+				return false
+			}
+			f.runs[run] = receiptblock.RunOf(runs[run], f.Receipts[first:end])
 		}
-		f.runs[run] = receiptblock.RunOf(runs[run], f.Receipts[first:end])
-	})
-	if failed.Load() || !bs.identify(a.parent, f, done) {
+		return bs.identify(a.parent, f, share)
+	}
+	if !bs.allShares(done, count, readShare) {
 		return Decoded{}, fmt.Errorf("%w: a run of receipts cannot be read", chain.ErrMalformed)
 	}
 	return f, nil

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"sort"
 	"sync"
 
 	"kestrel/chain"
@@ -71,8 +72,7 @@ func longer[T any](list []T, by, room int) []T {
 func (a *assembly) addReceipts(receipts []chain.Receipt) {
 	a.grow(len(receipts))
 	a.receipts = receipts
-	a.replica.inShares(len(receipts), func(_, first, end int) { a.replica.prepare(a.part(first, end), receipts[first:end]) })
-	a.layer.Execute(receipts, a.parties)
+	a.layer.Execute(receipts, a.parties, func(first, end int) { a.replica.prepare(a.part(first, end), receipts[first:end]) })
 }
 
 // addSubBlocks executes the next payments.
@@ -82,14 +82,14 @@ func (a *assembly) addSubBlocks(subs []*chain.SubBlock, prepared []Prepared) {
 		starts[i], count = count, count+len(sub.Payments)
 	}
 	begin := a.grow(count)
-	a.replica.inShares(count, func(_, first, end int) {
-		for i, _ := slices.BinarySearch(starts, first); i < len(subs) && starts[i] < end; i++ {
-			from, to := begin+starts[i], begin+starts[i]+len(subs[i].Payments)
-			a.replica.gatherOne(a.receipts[from:to], a.part(from, to), subs[i].Payments, prepared[i])
+	receipts, into := a.receipts[begin:], a.part(begin, begin+count)
+	a.subs = append(a.subs, subs...)
+	a.layer.Execute(receipts, into.parties, func(first, end int) {
+		for i := sort.SearchInts(starts, first+1) - 1; i < len(subs) && starts[i] < end; i++ {
+			from, to := max(starts[i], first), min(starts[i]+len(subs[i].Payments), end)
+			a.replica.gather(receipts[from:to], into.part(from, to), subs[i].Payments, prepared[i], from-starts[i])
 		}
 	})
-	a.subs = append(a.subs, subs...)
-	a.layer.Execute(a.receipts[begin:], a.parties[begin:])
 }
 
 // addDecoded checks the outcomes of the next receipts, given all so far. It keeps the lists, and does not change them.
@@ -108,22 +108,20 @@ func (a *assembly) addDecoded(f Decoded) error {
 		a.runs = f.runs
 	}
 	receipts, parties := a.receipts[first:], a.parties[first:]
-	a.replica.inShares(len(receipts), func(_, first, end int) { a.replica.ledger.Complete(parties[first:end], receipts[first:end]) })
-	return a.layer.Verify(receipts, parties)
+	return a.layer.Verify(receipts, parties, func(first, end int) { a.replica.ledger.Complete(parties[first:end], receipts[first:end]) })
 }
 
-// foldShares finds the roots of the shares of the first so many payments.
-func (a *assembly) foldShares(payments int) {
+// settleShares finds the roots and the runs of the first so many payments, which end a share or the partial block.
+func (a *assembly) settleShares(payments int) {
 	done := len(a.roots)
 	a.roots = longer(a.roots, shareCount(payments)-done, 0)
-	a.replica.sharesFrom(done, payments, func(share, first, end int) { a.roots[share] = a.part(first, end).fold(a.receipts[first:end]) })
-}
-
-// settleShares does all that can be done for the full shares, whatever follows them.
-func (a *assembly) settleShares() {
-	full := len(a.receipts) / shareLength * shareLength
-	a.foldShares(full)
-	a.runs = a.replica.appendRuns(a.runs, a.receipts[:full], a.parties, a.slot)
+	a.runs = append(slices.Clip(a.runs), make([]receiptblock.Run, runCount(payments)-len(a.runs))...) // The old list may have been offered.
+	a.replica.sharesFrom(done, payments, func(share, first, end int) {
+		a.roots[share] = a.part(first, end).fold(a.receipts[first:end])
+		for run := first / runLength; run < runCount(end); run++ {
+			a.runs[run] = encodeRun(a.receipts[:end], a.parties, a.slot, run)
+		}
+	})
 }
 
 // offer lets the node's followers have the runs so far, and then sorts those into their slices.
@@ -136,7 +134,7 @@ func (a *assembly) offer() {
 
 // finish is close for payments whose outcomes were not known. It also sets the header's Count and Receipts.
 func (a *assembly) finish() *Executed {
-	a.foldShares(len(a.receipts))
+	a.settleShares(len(a.receipts))
 	idleLeafLists.Put(new(a.leaves))
 	executed := a.close()
 	executed.Header.Count, executed.Header.Receipts = uint32(len(a.receipts)), chain.Fold(a.roots)

@@ -13,6 +13,9 @@ import (
 // begun, with ErrPruned, or with ErrNoBodies if sub-blocks are wanted and store.Wholes lacks them.
 func (bs *Blocks) Block(params api.BlockParams) (api.Block, error) {
 	return bs.block(params.Number, func(v *view, partial *api.Partial) error {
+		if !params.Fills(&partial.Header) {
+			return nil
+		}
 		if params.Receipts {
 			frame, err := bs.frame(v, partial.Header.Seq)
 			if err != nil {

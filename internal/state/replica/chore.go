@@ -19,7 +19,7 @@ type Chore struct {
 	wanted func() bool
 }
 
-// Step does about a millisecond of the work, and reports whether all is done.
+// Step does a little of the work, such as merging one partial block, and reports whether all is done.
 func (c *Chore) Step() (done bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
-	"sync/atomic"
 
 	"kestrel/chain"
 	"kestrel/internal/state/ledger"
@@ -119,7 +118,7 @@ func (bs *Blocks) decode(parent *Executed, h *chain.Header, data []byte, runLeng
 		return Decoded{}, err
 	}
 	decoded := Decoded{Frame: f, parties: parties, roots: make([]chain.Hash, shareCount(count))}
-	if !named || !bs.identify(parent, decoded, 0) {
+	if !named || !bs.allShares(0, count, func(share int) bool { return bs.identify(parent, decoded, share) }) {
 		return Decoded{Frame: &chain.Frame{Header: *h}, postponed: slices.Clone(data), runLength: runLength}, nil
 	}
 	return bs.checkReceipts(decoded)
@@ -139,21 +138,18 @@ func (bs *Blocks) checkReceipts(f Decoded) (Decoded, error) {
 	return f, nil
 }
 
-// identify sets the addresses and ids of receipts that have been read, and their roots, from a share on. It reports whether it knew every account's number.
-func (bs *Blocks) identify(parent *Executed, f Decoded, firstShare int) (named bool) {
-	var unknown atomic.Bool
-	bs.sharesFrom(firstShare, len(f.Receipts), func(share, first, end int) {
-		receipts := f.Receipts[first:end]
-		if unknown.Load() || !bs.name(parent, receipts, f.parties[first:end]) {
-			unknown.Store(true)
-			return
-		}
-		chain.Identify(receipts, bs.genesis.Network.ID)
-		leaves := idleLeaves.Get().(*[shareLength]chain.Hash)
-		defer idleLeaves.Put(leaves)
-		f.roots[share] = chain.Fold(chain.AppendLeaves(leaves[:0], receipts))
-	})
-	return !unknown.Load()
+// identify sets the addresses and ids of a share's receipts that have been read, and its root. It reports whether it knew every account's number.
+func (bs *Blocks) identify(parent *Executed, f Decoded, share int) (named bool) {
+	first, end := share*shareLength, min((share+1)*shareLength, len(f.Receipts))
+	receipts := f.Receipts[first:end]
+	if !bs.name(parent, receipts, f.parties[first:end]) {
+		return false
+	}
+	chain.Identify(receipts, bs.genesis.Network.ID)
+	leaves := idleLeaves.Get().(*[shareLength]chain.Hash)
+	defer idleLeaves.Put(leaves)
+	f.roots[share] = chain.Fold(chain.AppendLeaves(leaves[:0], receipts))
+	return true
 }
 
 // readReceipts is receiptblock.Reader.Read with the accounts of parent, or if that is nil of the final block.

@@ -12,20 +12,31 @@ var ErrLacksBase = errors.New("this node's chain does not reach the base of the 
 
 // Kept is the history of an ended chain as its successor has kept it. The node may have locked more, which no longer counts.
 type Kept struct {
+	chain *Chain
+	feed  *Feed
+	// replica is nil on a sliced node, which can use only Base and Next.
 	replica *Reader
 	base    *chain.Header
 }
 
 // Kept fails with ErrEnded while the node knows of no successor, and then with ErrLacksBase until it has locked the base.
 func (r *Reader) Kept() (*Kept, error) {
-	base := r.ending.Base()
+	base, err := r.keptBase()
+	if err != nil {
+		return nil, err
+	}
+	return &Kept{r.Chain, r.Feed, r, base}, nil
+}
+
+func (c *Chain) keptBase() (*chain.Header, error) {
+	base := c.ending.Base()
 	if base == nil {
 		return nil, ErrEnded
 	}
-	if own, ok := r.forks.LockedAt(base.Seq); !ok || own != base.Hash {
+	if own, ok := c.forks.LockedAt(base.Seq); !ok || own != base.Hash {
 		return nil, ErrLacksBase
 	}
-	return &Kept{r, base}, nil
+	return base, nil
 }
 
 // Base returns the last partial block that is kept.
@@ -53,11 +64,11 @@ func (k *Kept) PaymentSince(shown Cursor, id chain.ID, proof bool) (api.Payment,
 
 // Next is as in Reader, and ends with the lock of the base.
 func (k *Kept) Next(c Cursor) (Step, bool) {
-	r, base := k.replica, k.base
-	if _, undone := r.Feed.Undone(c); undone || c.locked > base.Seq {
+	r, base := k.chain, k.base
+	if _, undone := k.feed.Undone(c); undone || c.locked > base.Seq {
 		return k.reset(true), true
 	}
-	step, ok := r.Feed.Next(c)
+	step, ok := k.feed.Next(c)
 	switch {
 	case ok && step.Position.Seq <= base.Seq && (step.Type != api.EventLocked || c.Head() <= base.Seq):
 		return step, true

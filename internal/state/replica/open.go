@@ -14,8 +14,8 @@ import (
 	"kestrel/internal/state/store"
 )
 
-// framesAhead is how many frames a replay reads at once.
-const framesAhead = 16
+// framesAhead is how many frames a replay reads at once. As a rule they are a block, so that each batch merges one.
+const framesAhead = chain.PartialsPerBlock
 
 // Open loads the latest checkpoint and executes the stored partial blocks after it, locked
 // or not. Only the locked ones are shown. If the data is bad, the error wraps store.ErrCorrupt.
@@ -108,23 +108,46 @@ func (r *Writer) startAt(l *ledger.Ledger, b backlog, from *snapshotHead) {
 // replay executes the stored partial blocks. The roots up to the signed block are certified, and need not be computed again.
 func (r *Writer) replay(locked, signed uint64) error {
 	r.backlog.signed = signed
-	for more := true; more; {
-		frames, err := r.readAhead(r.Head().Header.Seq + 1)
-		for i := 0; i < len(frames) && err == nil; i++ {
-			err = r.replayFrame(frames[i])
-		}
-		if err != nil {
-			return err
-		}
-		if r.options.Rebuild && r.backlog.base.Seq < r.indexed { // So far it has only put rows that are there already, but they might fill the memory.
+	frames, err := r.readAhead(r.Head().Header.Seq + 1)
+	for err == nil && len(frames) > 0 {
+		frames, err = r.replayAndReadOn(frames)
+		if err == nil && r.options.Rebuild && r.backlog.base.Seq < r.indexed { // So far it has only put rows that are there already, but they might fill the memory.
 			r.store.Commit()
 		}
-		more = len(frames) > 0
 	}
+	if err != nil {
+		return err
+	}
+	r.MergeOld()
 	if r.draft.locked != locked {
 		return r.damaged(fmt.Errorf("partial block %d was locked, but the stored chain is locked up to %d", locked, r.draft.locked))
 	}
 	return nil
+}
+
+// replayAndReadOn executes some frames, and meanwhile reads the next and merges an earlier block.
+func (r *Writer) replayAndReadOn(frames []Decoded) (next []Decoded, err error) {
+	var chore *Chore
+	if r.mergeDownTo(2); len(r.backlog.unmerged) > 1 && !r.owesRoot() {
+		chore = r.Chore()
+	}
+	var unread error
+	r.sideBySide(3, func(job int) {
+		switch job {
+		case 0:
+			for i := 0; i < len(frames) && err == nil; i++ {
+				err = r.replayFrame(frames[i])
+			}
+		case 1:
+			for done := chore == nil; !done; {
+				done = chore.Step()
+			}
+		case 2:
+			next, unread = r.readAhead(frames[len(frames)-1].Header.Seq + 1)
+		}
+	})
+	r.finishChore()
+	return next, cmp.Or(err, unread)
 }
 
 // readAhead returns the next few stored frames. Reading and hashing them is most of a replay,
@@ -163,6 +186,5 @@ func (r *Writer) replayFrame(frame Decoded) error {
 		return r.damaged(fmt.Errorf("partial block %d has a bad certificate", executed.Header.Seq))
 	}
 	r.lock(certificate)
-	r.MergeOld()
 	return nil
 }

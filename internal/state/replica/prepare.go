@@ -46,17 +46,17 @@ func (p Prepared) part(first, end int) Prepared {
 	return Prepared{p.parties[first:end:end], p.leaves[first:end:end]}
 }
 
-// gatherOne fills in one sub-block's receipts and what was prepared of them. It prepares them if that was not done.
-func (r *Reader) gatherOne(receipts []chain.Receipt, into Prepared, payments []chain.Payment, prepared Prepared) {
-	for i := range payments {
-		receipts[i] = payments[i].Unexecuted()
+// gather fills in the receipts of a sub-block's payments from one on, and what was prepared of them. It prepares them if that was not done.
+func (r *Reader) gather(receipts []chain.Receipt, into Prepared, payments []chain.Payment, prepared Prepared, first int) {
+	for i := range receipts {
+		receipts[i] = payments[first+i].Unexecuted()
 	}
 	switch len(prepared.parties) {
 	case 0:
 		r.prepare(into, receipts)
 	case len(payments):
-		copy(into.parties, prepared.parties)
-		copy(into.leaves, prepared.leaves)
+		copy(into.parties, prepared.parties[first:])
+		copy(into.leaves, prepared.leaves[first:])
 	default:
 		panic(fmt.Sprintf("replica: %d payments are prepared, of %d", len(prepared.parties), len(payments)))
 	}

@@ -15,7 +15,6 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"kestrel/chain"
@@ -139,7 +138,6 @@ type Writer struct {
 	// executing lets one execution run at a time, and keeps the ledger's base from changing under it. If that held
 	// ledgerMu instead, every reader would queue behind the chore until the execution is over.
 	executing sync.Mutex
-	hurrying  atomic.Bool
 
 	streamed streamed
 	backlog  backlog
@@ -261,6 +259,6 @@ func (r *Writer) lock(c *chain.Certificate) {
 	r.download.discardThrough(c.Seq)
 	r.lockThrough(c)
 	for len(r.backlog.unmerged) > maxUnmerged {
-		r.hurry()
+		r.Work()
 	}
 }

@@ -35,14 +35,20 @@ func (bs *Blocks) encodeRuns(f *chain.Frame, parties []ledger.Parties) []receipt
 func (bs *Blocks) appendRuns(full []receiptblock.Run, receipts []chain.Receipt, parties []ledger.Parties, slot chain.Slot) []receiptblock.Run {
 	runs := make([]receiptblock.Run, runCount(len(receipts)))
 	done := copy(runs, full)
-	bs.sideBySide(len(runs)-done, func(i int) {
-		scratch := idleBuffers.Get().(*[]byte)
-		defer idleBuffers.Put(scratch)
-		first := (done + i) * runLength
-		end := min(first+runLength, len(receipts))
-		runs[done+i] = receiptblock.NewRun(scratch, receipts[first:end], parties[first:end], slot)
-	})
+	bs.sideBySide(len(runs)-done, func(i int) { runs[done+i] = encodeRun(receipts, parties, slot, done+i) })
 	return runs
+}
+
+// runBounds returns where a run of so many receipts begins and ends.
+func runBounds(run, receipts int) (first, end int) {
+	return run * runLength, min((run+1)*runLength, receipts)
+}
+
+func encodeRun(receipts []chain.Receipt, parties []ledger.Parties, slot chain.Slot, run int) receiptblock.Run {
+	scratch := idleBuffers.Get().(*[]byte)
+	defer idleBuffers.Put(scratch)
+	first, end := runBounds(run, len(receipts))
+	return receiptblock.NewRun(scratch, receipts[first:end], parties[first:end], slot)
 }
 
 // frameRows gives each of a frame's rows to put, which may keep it.

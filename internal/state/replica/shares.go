@@ -2,6 +2,7 @@ package replica
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"kestrel/chain"
 )
@@ -25,6 +26,17 @@ func (f *folder) sharesFrom(skipped, payments int, work func(share, first, end i
 		share := skipped + i
 		work(share, share*shareLength, min((share+1)*shareLength, payments))
 	})
+}
+
+// allShares is sharesFrom for work that can fail, and reports whether none did.
+func (f *folder) allShares(skipped, payments int, work func(share int) (ok bool)) bool {
+	var failed atomic.Bool
+	f.sharesFrom(skipped, payments, func(share, _, _ int) {
+		if !failed.Load() && !work(share) {
+			failed.Store(true)
+		}
+	})
+	return !failed.Load()
 }
 
 // These hold room for the work on one share.

@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"kestrel/api"
 	"kestrel/chain"
@@ -21,6 +22,9 @@ type Sliced struct {
 	Slices slicing.Set
 
 	cuts recall[slicing.Cut]
+
+	// keyVersions are by an address's last bits. Accounts that share one only look their keys up more often.
+	keyVersions [1024]atomic.Uint32
 
 	// mu guards what is derived from the receipts. The writer changes that before it publishes them.
 	mu      sync.RWMutex
@@ -98,12 +102,13 @@ func (s *Sliced) Block(params api.BlockParams) (api.Block, error) {
 	return s.block(params.Number, func(*view, *api.Partial) error { return nil })
 }
 
-// Kept always fails: a full node must say what a successor has kept.
+// Kept is as in Reader, but only good for subscriptions: a full node must say what has become of a payment.
 func (s *Sliced) Kept() (*Kept, error) {
-	if s.ending.Base() == nil {
-		return nil, ErrEnded
+	base, err := s.keptBase()
+	if err != nil {
+		return nil, err
 	}
-	return nil, ErrLacksBase
+	return &Kept{chain: s.Chain, feed: s.Feed, base: base}, nil
 }
 
 // ReceiptAt returns receipt n of what Frame gives. It fails with ErrNotFound unless the shown chain has that.
@@ -192,6 +197,23 @@ func closes(r *chain.Receipt) (chain.RecordKey, bool) {
 	return chain.RecordKey{}, false
 }
 
+// KeysVersion rises whenever an account may have changed its keys, or have come or gone. It misses changes while the account is outside the slices.
+func (s *Sliced) KeysVersion(account chain.Address) uint32 { return s.keysVersion(account).Load() }
+
+func (s *Sliced) keysVersion(account chain.Address) *atomic.Uint32 {
+	return &s.keyVersions[int(be.Uint16(account[len(account)-2:]))%len(s.keyVersions)]
+}
+
+// noteKeys is for a receipt that is shown or revoked.
+func (s *Sliced) noteKeys(r *chain.Receipt) {
+	if mover, moves := r.Mover(); moves {
+		s.keysVersion(mover).Add(1)
+	} else if r.Outcome == chain.Paid && r.IsKeyChange() {
+		s.keysVersion(r.Payer).Add(1)
+		s.keysVersion(r.Payee).Add(1)
+	}
+}
+
 // remember indexes the next partial block.
 func (s *Sliced) remember(cut *slicing.Cut) {
 	s.mu.Lock()
@@ -199,7 +221,7 @@ func (s *Sliced) remember(cut *slicing.Cut) {
 	s.members.apply(cut)
 	for n := range cut.Receipts {
 		r := &cut.Receipts[n]
-		if r.Outcome.Settles() {
+		if s.noteKeys(r); r.Outcome.Settles() {
 			s.settled[r.ID] = placeOf(cut.Header.Seq, uint32(n))
 		}
 		if key, ok := closes(r); ok && s.closers[key] == (chain.ID{}) {
@@ -215,7 +237,7 @@ func (s *Sliced) forget(cut *slicing.Cut) {
 	s.members.undo(cut.Header.Seq)
 	for n := range cut.Receipts {
 		r := &cut.Receipts[n]
-		if !r.Outcome.Settles() {
+		if s.noteKeys(r); !r.Outcome.Settles() {
 			continue
 		}
 		delete(s.settled, r.ID)

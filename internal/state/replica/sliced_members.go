@@ -105,6 +105,13 @@ func (s *Sliced) Covers(account chain.Address, from chain.Slot) bool {
 	return s.Slices.Has(slicing.ByAddress(account)) || m.roster.Has(account) && (len(crossings) == 0 || crossings[len(crossings)-1].slot < from)
 }
 
+// HasMoved reports whether an account has come or gone within the history.
+func (s *Sliced) HasMoved(account chain.Address) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return len(s.members.crossings[account]) > 0
+}
+
 // Coverage returns a function that gives one of some accounts whose receipts a partial block's frame may lack, if there is one.
 // That costs next to nothing while no account moves. One goroutine at a time may call it.
 func (s *Sliced) Coverage(accounts []chain.Address) func(seq uint64) (lacking chain.Address, found bool) {

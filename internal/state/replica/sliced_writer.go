@@ -135,6 +135,9 @@ func (w *SlicedWriter) startAt(b *SlicedStart) {
 	w.mu.Lock()
 	w.members.begin(base, b.Roster)
 	w.settled, w.closers = map[chain.ID]place{}, map[chain.RecordKey]chain.ID{}
+	for i := range w.keyVersions {
+		w.keyVersions[i].Add(1)
+	}
 	w.mu.Unlock()
 	anchor := b.Anchor
 	if anchor.Certificate == nil {

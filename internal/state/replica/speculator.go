@@ -65,7 +65,7 @@ func (s *Speculator) Step() (payments int) {
 	}
 	a.addSubBlocks(e.subs[first:end], e.prepared[first:end])
 	if settled := len(a.runs); len(a.receipts) >= settled*runLength+shareLength {
-		a.settleShares()
+		a.settleShares(len(a.receipts) / shareLength * shareLength)
 		a.offer()
 	}
 	if end == len(e.subs) {

@@ -58,11 +58,7 @@ func (r *Writer) owesRoot() bool {
 
 func (r *Writer) hashBase() *Chore {
 	wanted := func() bool { return r.owesRoot() || r.proofs.waitFor(r.backlog.base.Block) }
-	step := func() bool {
-		r.awaitExecution()
-		return r.ledger.Hash()
-	}
-	return &Chore{step: step, wanted: wanted, finish: func() {
+	return &Chore{step: r.ledger.Hash, wanted: wanted, finish: func() {
 		b := &r.backlog
 		root, state := r.ledger.Root(b.base.Hash)
 		b.roots[b.base.Block], b.state = root, &state
@@ -83,8 +79,6 @@ func (r *Writer) mergeBlock() *Chore {
 			return true
 		case merged:
 			nodes, closed = r.ledger.Close(), true
-		case r.hurrying.Load():
-			merged = r.ledger.MergeQuickly(closing, lock)
 		default:
 			merged = r.ledger.Merge(closing, lock)
 		}
@@ -122,9 +116,8 @@ func (r *Writer) finishMerge(indexRows map[chain.Expiry][]byte, nodes []prints.N
 		r.sweepTransfers()
 	}
 	// A reader must find each purchase in the ledger or in the index, so both change under the lock.
-	lock := r.ledgerLocks()
-	lock.Lock()
-	defer lock.Unlock()
+	r.ledgerMu.Lock()
+	defer r.ledgerMu.Unlock()
 	for _, bucket := range r.ledger.Forget() {
 		if bucket.Expiry != chain.Never {
 			r.store.PutShared(store.Purchases, uint64(bucket.Expiry), indexRows[bucket.Expiry])
@@ -136,17 +129,12 @@ func (r *Writer) finishMerge(indexRows map[chain.Expiry][]byte, nodes []prints.N
 
 // MergeOld merges all final blocks but the latest at once, as far as that needs no state root. A node that takes history
 // faster than its chores are done calls it, because each unmerged block slows execution.
-func (r *Writer) MergeOld() {
-	for len(r.backlog.unmerged) > 1 && !r.owesRoot() {
-		r.hurry()
-	}
-}
+func (r *Writer) MergeOld() { r.mergeDownTo(1) }
 
-// hurry is Work for a node that is behind, whose readers can wait a few milliseconds.
-func (r *Writer) hurry() {
-	r.hurrying.Store(true)
-	defer r.hurrying.Store(false)
-	r.Work()
+func (r *Writer) mergeDownTo(blocks int) {
+	for len(r.backlog.unmerged) > blocks && !r.owesRoot() {
+		r.Work()
+	}
 }
 
 // StateRoot returns the root of a final block whose root no locked partial block has signed yet.
@@ -168,10 +156,4 @@ func (r *Writer) StateRoot(block uint64) (root chain.Hash, ok bool) {
 func (r *Writer) RootReady(block uint64) bool {
 	_, ok := r.backlog.roots[block]
 	return ok && block > 0
-}
-
-// awaitExecution leaves the processors to an execution that is under way, since shoppers wait for that.
-func (r *Writer) awaitExecution() {
-	r.executing.Lock()
-	defer r.executing.Unlock()
 }

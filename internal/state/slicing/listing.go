@@ -2,6 +2,9 @@ package slicing
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"hash"
+	"runtime"
 	"slices"
 
 	"kestrel/chain"
@@ -20,7 +23,7 @@ type place uint32
 const signed place = 1 << 31
 
 func placeOf(index uint32, r *chain.Receipt) place {
-	if same(&r.Signer, new(chain.Address)) {
+	if r.Signer.Is(new(chain.Address)) {
 		return place(index)
 	}
 	return place(index) | signed
@@ -33,7 +36,32 @@ type list struct {
 	slice ID
 	last  place
 	bytes []byte
+	// running has been given the first so many bytes, if any.
+	hashed  int
+	running hash.Hash
 }
+
+// longList is how many bytes of a list may wait for the end to be hashed.
+const longList = 256
+
+// hashSoFar does most of a long list's hashing while it is in the cache, and before the beat.
+func (l *list) hashSoFar() {
+	if len(l.bytes)-l.hashed < longList {
+		return
+	} else if l.running == nil {
+		l.running = sha256.New()
+	}
+	if l.hashed == 0 {
+		l.running.Reset()
+		l.running.Write(listingTag)
+	}
+	l.running.Write(l.bytes[l.hashed:])
+	l.hashed = len(l.bytes)
+}
+
+var listingTag = []byte{byte(tagListing)}
+
+func (l *list) begin(slice ID) { l.slice, l.bytes, l.hashed = slice, l.bytes[:0], 0 }
 
 // add takes the receipts in order, and skips a repeat. The first brings its id, or else whoever is shown a neighbour's digest could guess its places.
 func (l *list) add(at place, r *chain.Receipt) {
@@ -78,7 +106,7 @@ type listing struct {
 
 func (l *listing) reset() {
 	for n := range l.byAddress {
-		l.byAddress[n].slice, l.byAddress[n].bytes = numbered(byte(n)), l.byAddress[n].bytes[:0]
+		l.byAddress[n].begin(numbered(byte(n)))
 	}
 	for i := range l.byHome {
 		bucket := l.bucketOf(&l.byHome[i].slice)
@@ -105,10 +133,13 @@ func (l *listing) add(d *Directory, receipts []chain.Receipt, each SideBySide) {
 		l.addMoves(s, d, receipts)
 		for _, e := range s.byAddress {
 			l.byAddress[e.slice].add(e.place, &receipts[e.place.index()])
+			l.byAddress[e.slice].hashSoFar()
 		}
 		for j := range s.byHome {
 			e := &s.byHome[j]
-			l.listOf(&e.home).add(e.place, &receipts[e.place.index()])
+			own := l.listOf(&e.home)
+			own.add(e.place, &receipts[e.place.index()])
+			own.hashSoFar()
 		}
 	}
 	l.count = len(receipts)
@@ -151,8 +182,7 @@ func (l *listing) listOf(home *ID) *list {
 	at, found := slices.BinarySearchFunc(*bucket, home, func(i int32, home *ID) int { return compare(&l.byHome[i].slice, home) })
 	if !found {
 		*bucket, l.byHome = slices.Insert(*bucket, at, int32(len(l.byHome))), resize(l.byHome, len(l.byHome)+1)
-		fresh := &l.byHome[len(l.byHome)-1]
-		fresh.slice, fresh.bytes = *home, fresh.bytes[:0]
+		l.byHome[len(l.byHome)-1].begin(*home)
 	}
 	return &l.byHome[(*bucket)[at]]
 }
@@ -185,8 +215,20 @@ func (l *listing) next(i int) *ID {
 // hashShare sets some of the digests and leaves, and returns those leaves.
 func (l *listing) hashShare(n int) []chain.Hash {
 	first, end, sums := n*leavesPerShare, min((n+1)*leavesPerShare, len(l.lists)), chain.NewSums()
+	var touched byte
+	for _, own := range l.lists[first:end] { // So the cache misses overlap.
+		if len(own.bytes) > 0 {
+			touched += own.bytes[0] + own.bytes[len(own.bytes)-1]
+		}
+	}
+	runtime.KeepAlive(touched)
 	for i := first; i < end; i++ {
-		sums.Sum(&l.digests[i], tagListing, l.lists[i].bytes)
+		if own := l.lists[i]; own.hashed == 0 {
+			sums.Sum(&l.digests[i], tagListing, own.bytes)
+		} else {
+			own.running.Write(own.bytes[own.hashed:])
+			own.running.Sum(l.digests[i][:0])
+		}
 	}
 	sums.Flush()
 	for i := first; i < end; i++ {

@@ -56,10 +56,10 @@ func (s *share) fill(receipts []chain.Receipt, first int) {
 			continue
 		}
 		for leg := range r.Legs() {
-			if !same(&leg.From, &r.Payer) {
+			if !leg.From.Is(&r.Payer) {
 				add(&leg.From)
 			}
-			if !same(&leg.To, &r.Payee) {
+			if !leg.To.Is(&r.Payee) {
 				add(&leg.To)
 			}
 		}

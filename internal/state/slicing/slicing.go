@@ -1,7 +1,7 @@
 // Package slicing cuts a partial block's receipts into slices, so that a node can follow a few accounts and still prove that it misses nothing.
 //
 // A full node keeps a [Directory] of homes, with which it computes and checks each header's extension. It encodes
-// a [Cut] for each child, which calls [Verify] and keeps a [Roster] of its members. docs/version-5.md has the formats.
+// a [Cut] for each child, which calls [Verify] and keeps a [Roster] of its members. docs/protocol.md and ../README.md have the formats.
 package slicing
 
 import (

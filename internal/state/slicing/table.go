@@ -75,7 +75,7 @@ func (s cells) probe(account *chain.Address, hash uint64) int {
 		if i == len(s) {
 			i = 0
 		}
-		if c := &s[i]; same(&c.account, account) || c.isFree() {
+		if c := &s[i]; c.account.Is(account) || c.isFree() {
 			return i
 		}
 	}
@@ -128,7 +128,7 @@ func eachFilled[T any](buckets *[256][]T, each SideBySide, call func(bucket int)
 	each(len(filled), func(i int) { call(filled[i]) })
 }
 
-func (c *cell) isFree() bool { return same(&c.home, new(chain.Address)) }
+func (c *cell) isFree() bool { return c.home.Is(new(chain.Address)) }
 
 // with returns a copy with some changes. It is rebuilt, half full, only if it might be over two thirds full, or is under a quarter.
 func (s cells) with(changes []cell) (next cells) {
@@ -171,9 +171,4 @@ func (s cells) remove(account *chain.Address) {
 		s[i] = cell{}
 		s.put(moved)
 	}
-}
-
-// same is ==, without the call that the compiler makes for twenty bytes.
-func same(a, b *chain.Address) bool {
-	return *(*[16]byte)(a[:]) == *(*[16]byte)(b[:]) && *(*[4]byte)(a[16:]) == *(*[4]byte)(b[16:])
 }

@@ -18,7 +18,7 @@ import (
 	"kestrel/chain"
 )
 
-// sizes are those that a test makes smaller.
+// sizes depend on how much a node writes.
 type sizes struct {
 	// Rows are moved once they add up to move bytes. That is well below a memtable, so most are
 	// gone before Pebble would write them to a table.
@@ -32,6 +32,9 @@ type sizes struct {
 }
 
 var usualSizes = sizes{move: 1 << 20, direct: 256 << 10, leastVolume: 64 << 20, largestVolume: 1 << 40, memtable: 8 << 20}
+
+// smallSizes are for a node that writes kilobytes a second.
+var smallSizes = sizes{move: 128 << 10, direct: 128 << 10, leastVolume: 64 << 20, largestVolume: 1 << 40, memtable: 512 << 10}
 
 // cachedBodies is how many bytes of the latest sub-blocks the kernel is left to cache. Older ones are seldom read,
 // and a write into pages that have been used before is up to three times as quick in a virtual machine.

@@ -50,7 +50,16 @@ const (
 // Open opens a data folder, or makes a new one, for this process alone. It first opens an existing one read-only,
 // checks it, and gives it to the caller's own checks. If any of them fails, nothing in the folder has changed.
 func Open(dir string, chainID chain.Hash, checks ...func(*Store) error) (*Store, error) {
-	s, err := open(dir, chainID, vfs.Default, usualSizes, checks...)
+	return usualSizes.open(dir, chainID, checks)
+}
+
+// OpenSmall is Open for a node that writes little. It takes less memory, and the folder is the same.
+func OpenSmall(dir string, chainID chain.Hash, checks ...func(*Store) error) (*Store, error) {
+	return smallSizes.open(dir, chainID, checks)
+}
+
+func (z sizes) open(dir string, chainID chain.Hash, checks []func(*Store) error) (*Store, error) {
+	s, err := open(dir, chainID, vfs.Default, z, checks...)
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", dir, err)
 	}

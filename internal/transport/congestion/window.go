@@ -71,6 +71,13 @@ func (w *Window) Congested(now time.Time) bool {
 // Restore undoes the cuts, because what seemed to be a queue has turned out to be a longer route.
 func (w *Window) Restore() { w.size = max(w.size, initialWindow) }
 
+// Expect makes room for so many bytes, unless the window has been cut lately.
+func (w *Window) Expect(now time.Time, bytes int) {
+	if bytes > max(w.Size(), initialWindow) && !w.Congested(now) {
+		w.size = float64(bytes)
+	}
+}
+
 // Delivered takes a packet that has arrived.
 //
 // Above the target the window is cut by 0.8 of the excess's share of the delay, and at most by half: 80 ms against 50 leaves 0.7 of it.

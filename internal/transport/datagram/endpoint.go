@@ -19,10 +19,13 @@ type Socket interface {
 	// Write sends a packet to a peer if it can do so without waiting, and otherwise drops it. One goroutine at a time calls it.
 	Write(peer int, to netip.AddrPort, packet []byte)
 	// Serve calls handle for each datagram until Close, perhaps concurrently.
-	// The handler may overwrite the datagram, but must not keep it, or block.
-	Serve(handle func(datagram []byte, from netip.AddrPort))
+	Serve(handle Handler)
 	Close()
 }
+
+// A Handler takes a datagram, and how long that has lain unread in the socket, or 0 if that is unknown.
+// It may overwrite the datagram, but must not keep it, or block.
+type Handler func(datagram []byte, from netip.AddrPort, unread time.Duration)
 
 // A SegmentWriter is a Socket that can send several packets for about the cost of one.
 type SegmentWriter interface {
@@ -85,8 +88,8 @@ func (e *Endpoint) Path(peer int) *Path { return e.paths[peer] }
 // Close sends what is queued, closes the socket, and waits for calls of receive to return.
 func (e *Endpoint) Close() { e.close() }
 
-func (e *Endpoint) handle(datagram []byte, from netip.AddrPort) {
+func (e *Endpoint) handle(datagram []byte, from netip.AddrPort, unread time.Duration) {
 	if ssrc, ok := peekSSRC(datagram); ok && senderOf(ssrc) < len(e.paths) {
-		e.paths[senderOf(ssrc)].handle(ssrc, datagram, from)
+		e.paths[senderOf(ssrc)].handle(ssrc, datagram, from, unread)
 	}
 }

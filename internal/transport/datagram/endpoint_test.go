@@ -40,8 +40,8 @@ type fakeNode struct {
 
 type fakeSocket struct{ *fakeNode }
 
-func (s fakeSocket) Serve(func([]byte, netip.AddrPort)) { <-s.closed }
-func (s fakeSocket) Close()                             { close(s.closed) }
+func (s fakeSocket) Serve(Handler) { <-s.closed }
+func (s fakeSocket) Close()        { close(s.closed) }
 
 func (s fakeSocket) Write(peer int, address netip.AddrPort, packet []byte) {
 	n := s.network
@@ -57,7 +57,7 @@ func (s fakeSocket) Write(peer int, address netip.AddrPort, packet []byte) {
 	}
 	if packet := bytes.Clone(packet); ok {
 		// Timers that are due together fire in no fixed order.
-		time.AfterFunc(oneWay+extra+time.Duration(n.written), func() { to.handle(packet, from) })
+		time.AfterFunc(oneWay+extra+time.Duration(n.written), func() { to.handle(packet, from, 0) })
 	}
 }
 
@@ -303,16 +303,16 @@ func TestForgedAndReplayedPacketsChangeNothing(t *testing.T) {
 		for i := range packet {
 			forged := bytes.Clone(packet)
 			forged[i] ^= 1
-			victim.handle(forged, stranger)
-			victim.handle(bytes.Clone(packet[:i]), stranger)
+			victim.handle(forged, stranger, 0)
+			victim.handle(bytes.Clone(packet[:i]), stranger, 0)
 		}
-		n.nodes[0].handle(bytes.Clone(packet), stranger) // reflected
+		n.nodes[0].handle(bytes.Clone(packet), stranger, 0) // reflected
 		if got := append(n.take(0), n.take(1)...); len(got) != 0 {
 			t.Fatalf("accepted %q", got)
 		}
-		victim.handle(bytes.Clone(packet), port(1))
+		victim.handle(bytes.Clone(packet), port(1), 0)
 		_, before := victim.Path(0).Traffic()
-		victim.handle(bytes.Clone(packet), stranger)
+		victim.handle(bytes.Clone(packet), stranger, 0)
 		if _, after := victim.Path(0).Traffic(); after != before {
 			t.Error("a replay was accepted")
 		}

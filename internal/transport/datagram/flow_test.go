@@ -280,3 +280,28 @@ func TestReorderingAndLossDoNotSlowAnEmptyLink(t *testing.T) {
 		})
 	}
 }
+
+// A lane that takes over half of 300,000 payments a second sends a distant proposer a hundred times as much as it did.
+func TestAPathHasRoomAtOnceForHalfOfWhatTheNodeReceives(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, n *fakeNetwork) {
+		const farther, gap, size = 25 * ms, 2 * ms, 48_000
+		n.setFate(func(from, to int) (time.Duration, bool) { return farther * time.Duration((from+to)%2), true })
+		push := func(from, to int) { n.nodes[from].Path(to).Send(Message{Data: make([]byte, size), Priority: Pushed}) }
+		n.traffic(3 * time.Second)
+		for range 400 * ms / gap {
+			push(2, 0)
+			push(2, 0)
+			time.Sleep(gap)
+		}
+		waiting := 0
+		for range 200 * ms / gap {
+			push(2, 0)
+			push(0, 1)
+			time.Sleep(gap)
+			waiting = max(waiting, n.nodes[0].Path(1).Waiting())
+		}
+		if waiting > 0 {
+			t.Errorf("sub-blocks waited for the window, for as long as %v", time.Duration(waiting/size)*gap)
+		}
+	})
+}

@@ -17,6 +17,8 @@ type Meter struct {
 	current   *session
 	roundTrip rtt.Floor
 	loss      lossEstimate
+	// received counts the bytes of messages since the last review.
+	received int
 }
 
 // A Packet is one that may leave now. It has Size bytes of UDP payload.
@@ -86,17 +88,21 @@ func (m *Meter) Send(packets []Packet, now time.Time, message *Message, pooledLo
 	return packets
 }
 
-// Arrived takes one of the other end's packets, and reports whether Send now has something to send.
-func (m *Meter) Arrived(now time.Time, p *Packet) (wake bool) {
-	_, wake = m.measure(now, &p.packet)
+// Arrived takes one of the other end's packets, which has lain unread for so long. It reports whether Send now has something to send.
+func (m *Meter) Arrived(now time.Time, unread time.Duration, p *Packet) (wake bool) {
+	_, wake = m.measure(now, unread, &p.packet)
 	return wake
 }
 
-// measure takes a packet of the current session.
-func (m *Meter) measure(now time.Time, packet *packet) (newest, wake bool) {
+// measure takes a packet of the current session. Its time in our socket is no queue on the way: sending less would not make us run sooner.
+func (m *Meter) measure(now time.Time, unread time.Duration, packet *packet) (newest, wake bool) {
 	s := m.current
+	if packet.length > 0 {
+		_, size := layout(packet.length, packet.gauge)
+		m.received += size
+	}
 	clock, before := m.clock(now), s.state(now)
-	if !s.arrived(now, clock, packet) {
+	if !s.arrived(now, clock.add(-unread), packet) {
 		return false, s.owesAnswer
 	}
 	if packet.hasEcho {
@@ -112,16 +118,30 @@ func (m *Meter) measure(now time.Time, packet *packet) (newest, wake bool) {
 	return true, s.owesAnswer || s.flow.ready(now) != nil
 }
 
-// Review is called every ReviewInterval. It adds the path's loss to the pool, if the peer is reporting that, and says whether the path needs a probe.
-func (m *Meter) Review(now time.Time, pool *LossPool) (idle bool) {
+// Review is called every ReviewInterval. It adds the path's traffic to the pool, and its loss if the peer is reporting that, and says whether the path needs a probe.
+func (m *Meter) Review(now time.Time, pool *Pool) (idle bool) {
+	if pool.received, m.received = pool.received+m.received, 0; m.current != nil {
+		m.current.flow.window.Expect(now, pool.expected)
+	}
 	if m.current.state(now) == Working {
 		pool.short, pool.long = append(pool.short, m.loss.randomShort.value()), append(pool.long, m.loss.randomLong.value())
 	}
 	return m.current != nil && now.Sub(m.current.sent) >= idleAfter && !now.Before(m.current.sparedUntil)
 }
 
-// A LossPool gathers the loss rates of all of a node's paths.
-type LossPool struct{ short, long []float64 }
+// A Pool gathers what all of a node's paths have in common, in one review after another.
+type Pool struct {
+	short, long []float64
+	// received is the bytes that arrived before this review and since the last, and earlier the same for that one.
+	received, earlier int
+	// expected is how many bytes each path should have room for. A firm may move the whole chain's traffic to our lane at once, and
+	// every link carries that much already. A window that had to double its way there would hold the lane up for three round trips.
+	expected int
+}
 
-// Loss returns the loss that the paths share.
-func (p *LossPool) Loss() float64 { return max(pooledLoss(p.short), pooledLoss(p.long)) }
+// Finish ends a review of all the paths, and returns the loss that they share.
+func (p *Pool) Finish() (loss float64) {
+	loss = max(pooledLoss(p.short), pooledLoss(p.long))
+	*p = Pool{earlier: p.received, expected: min(p.received, p.earlier)} // One interval alone may have had the backlog of a pause.
+	return loss
+}

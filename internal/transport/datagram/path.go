@@ -137,7 +137,7 @@ func (p *Path) Waiting() (size int) {
 func (p *Path) Traffic() (sent, received uint64) { return p.sent.Load(), p.received.Load() }
 
 // handle takes a datagram that claims to come from the peer. Unless it is authentic and new, it changes nothing.
-func (p *Path) handle(ssrc uint32, datagram []byte, from netip.AddrPort) {
+func (p *Path) handle(ssrc uint32, datagram []byte, from netip.AddrPort, unread time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	s := p.meter.current
@@ -153,7 +153,7 @@ func (p *Path) handle(ssrc uint32, datagram []byte, from netip.AddrPort) {
 	}
 	p.received.Add(uint64(len(datagram)))
 	if s == p.meter.current {
-		newest, wake := p.meter.measure(time.Now(), &packet)
+		newest, wake := p.meter.measure(time.Now(), unread, &packet)
 		if newest && s.follows {
 			s.address = from
 		}
@@ -178,7 +178,7 @@ func (p *Path) take(packets []Packet, message *Message, pooledLoss float64) ([]P
 	return p.meter.Send(packets, time.Now(), message, pooledLoss), s.out, s.address
 }
 
-func (p *Path) review(now time.Time, pool *LossPool) (idle bool) {
+func (p *Path) review(now time.Time, pool *Pool) (idle bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return p.meter.Review(now, pool)

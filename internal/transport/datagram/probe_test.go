@@ -27,13 +27,13 @@ func TestAPathThatHasJustPassedIsFoundFaultyWithinAFewRoundTrips(t *testing.T) {
 		now = now.Add(roundTrip / 2)
 		for i := range packets {
 			if packets[i].Size <= limit {
-				far.Arrived(now, &packets[i])
+				far.Arrived(now, 0, &packets[i])
 			}
 		}
 		packets = far.Send(nil, now, new(Message), 0)
 		now = now.Add(roundTrip / 2)
 		for i := range packets {
-			near.Arrived(now, &packets[i])
+			near.Arrived(now, 0, &packets[i])
 		}
 	}
 	for range 5 {

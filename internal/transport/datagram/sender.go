@@ -31,6 +31,7 @@ type sender struct {
 	packets    []Packet
 	buffer     []byte
 	pooledLoss float64
+	pool       Pool
 }
 
 func (s *sender) enqueue(o outgoing) {
@@ -61,16 +62,15 @@ func (s *sender) run(paths []*Path, done <-chan struct{}) {
 
 func (s *sender) review(paths []*Path) {
 	now := time.Now()
-	var pool LossPool
 	for _, path := range paths {
 		if socket, ok := s.socket.(RouteSocket); ok {
 			path.reviewRoute(now, socket)
 		}
-		if path.review(now, &pool) {
+		if path.review(now, &s.pool) {
 			s.send(outgoing{path, new(Message)})
 		}
 	}
-	s.pooledLoss = pool.Loss()
+	s.pooledLoss = s.pool.Finish()
 }
 
 func (s *sender) send(o outgoing) {

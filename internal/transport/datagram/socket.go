@@ -27,14 +27,14 @@ func (s portableSocket) Write(_ int, to netip.AddrPort, packet []byte) {
 	_, _ = s.conn.WriteToUDPAddrPort(packet, to) // a failure shows as loss
 }
 
-func (s portableSocket) Serve(handle func([]byte, netip.AddrPort)) {
+func (s portableSocket) Serve(handle Handler) {
 	buffer := make([]byte, 2*largePacket)
 	for {
 		size, from, err := s.conn.ReadFromUDPAddrPort(buffer)
 		if errors.Is(err, net.ErrClosed) {
 			return
 		} else if err == nil {
-			handle(buffer[:size], from)
+			handle(buffer[:size], from, 0)
 		}
 	}
 }
@@ -46,6 +46,6 @@ func NoSocket() Socket { return &noSocket{} }
 
 type noSocket struct{}
 
-func (*noSocket) Write(int, netip.AddrPort, []byte)  {}
-func (*noSocket) Serve(func([]byte, netip.AddrPort)) {}
-func (*noSocket) Close()                             {}
+func (*noSocket) Write(int, netip.AddrPort, []byte) {}
+func (*noSocket) Serve(Handler)                     {}
+func (*noSocket) Close()                            {}

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -28,6 +29,7 @@ func Listen(address netip.AddrPort, nodes int) (Socket, error) {
 			group.Close()
 			return nil, err
 		}
+		_ = member.control(func(fd int) error { return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS_NEW, 1) }) // or our stalls look like queues
 		group = append(group, member)
 		address = member.conn.LocalAddr().(*net.UDPAddr).AddrPort()
 	}
@@ -112,7 +114,7 @@ func socketAddress(to netip.AddrPort) unix.Sockaddr {
 	return &unix.SockaddrInet6{Addr: to.Addr().As16(), Port: int(to.Port())}
 }
 
-func (g socketGroup) Serve(handle func([]byte, netip.AddrPort)) {
+func (g socketGroup) Serve(handle Handler) {
 	var serving sync.WaitGroup
 	for _, member := range g {
 		serving.Go(func() { member.serveJoined(handle) })
@@ -121,9 +123,9 @@ func (g socketGroup) Serve(handle func([]byte, netip.AddrPort)) {
 }
 
 // serveJoined is Serve, but lets the kernel pass on in one piece the packets that came together.
-func (s portableSocket) serveJoined(handle func([]byte, netip.AddrPort)) {
+func (s portableSocket) serveJoined(handle Handler) {
 	_ = s.control(func(fd int) error { return unix.SetsockoptInt(fd, unix.SOL_UDP, unix.UDP_GRO, 1) }) // or they come one by one
-	buffer, control := make([]byte, 1<<16), make([]byte, unix.CmsgSpace(4))
+	buffer, control := make([]byte, 1<<16), make([]byte, unix.CmsgSpace(4)+unix.CmsgSpace(stampSize))
 	for {
 		size, controlSize, _, from, err := s.conn.ReadMsgUDPAddrPort(buffer, control)
 		if errors.Is(err, net.ErrClosed) {
@@ -131,14 +133,34 @@ func (s portableSocket) serveJoined(handle func([]byte, netip.AddrPort)) {
 		} else if err != nil {
 			continue
 		}
-		each := size
-		if controlSize > 0 { // UDP_GRO is the only kind that we have asked for.
-			each = int(binary.NativeEndian.Uint32(control[unix.CmsgLen(0):]))
-		}
-		for packet := range slices.Chunk(buffer[:size], max(each, 1)) {
-			handle(packet, from)
+		each, unread := readControl(control[:controlSize])
+		for packet := range slices.Chunk(buffer[:size], max(cmp.Or(each, size), 1)) {
+			handle(packet, from, unread)
 		}
 	}
+}
+
+// A stamp is the kernel's time of an arrival, as seconds and nanoseconds of 64 bits. It is by the wall
+// clock, so one that seems older than oldestStamp more likely shows that the clock has been set.
+const stampSize, oldestStamp = 16, 2 * time.Second
+
+// readControl returns the size of the packets that the kernel has joined, and how long ago they arrived. Each is 0 if it does not say.
+func readControl(control []byte) (each int, unread time.Duration) {
+	for len(control) > 0 {
+		header, data, rest, err := unix.ParseOneSocketControlMessage(control)
+		switch control = rest; {
+		case err != nil:
+			return each, unread
+		case header.Level == unix.SOL_UDP && header.Type == unix.UDP_GRO && len(data) >= 4:
+			each = int(binary.NativeEndian.Uint32(data))
+		case header.Level == unix.SOL_SOCKET && header.Type == unix.SO_TIMESTAMPNS_NEW && len(data) == stampSize:
+			arrived := time.Unix(int64(binary.NativeEndian.Uint64(data)), int64(binary.NativeEndian.Uint64(data[8:])))
+			if age := time.Since(arrived); age > 0 && age < oldestStamp {
+				unread = age
+			}
+		}
+	}
+	return each, unread
 }
 
 func (g socketGroup) Close() {

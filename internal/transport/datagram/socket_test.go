@@ -31,7 +31,7 @@ func serve(t *testing.T, host string, listen func(netip.AddrPort) (Socket, error
 	}
 	t.Cleanup(socket.Close)
 	arrivals := make(chan arrival, 100)
-	go socket.Serve(func(data []byte, from netip.AddrPort) {
+	go socket.Serve(func(data []byte, from netip.AddrPort, _ time.Duration) {
 		arrivals <- arrival{bytes.Clone(data), netip.AddrPortFrom(from.Addr().Unmap(), from.Port())}
 	})
 	return socket, address, arrivals

@@ -27,8 +27,8 @@ import (
 	"kestrel/internal/wait"
 )
 
-// MaxMessage is the largest message, in bytes. It holds the largest partial block with its sub-blocks.
-const MaxMessage = 32 << 20
+// MaxMessage is the largest message, in bytes. It holds the largest partial block with its sub-blocks, at the end of a run of history.
+const MaxMessage = chain.MaxPartialBytes + 4<<20
 
 const (
 	redialPause      = 80 * time.Millisecond

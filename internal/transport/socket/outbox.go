@@ -173,15 +173,16 @@ func (s *Socket) Drain(to int) bool {
 // a thread and making a system call cost more than all else that a small message needs.
 const linger = 500 * time.Microsecond
 
+// After a write of manyRecords, a client's gather for longLinger. Each message costs the node about as much as the signatures of two sends.
+const manyRecords, longLinger = 3, 2 * time.Millisecond
+
 // flush writes until the queue is empty.
 func (s *Socket) flush() {
 	for burst := s.take(); burst != nil; burst = s.take() {
 		if err := s.write(burst); err != nil {
 			s.Close()
 		}
-		if busy := s.retire(burst); busy {
-			time.Sleep(linger)
-		}
+		time.Sleep(s.retire(burst))
 	}
 }
 
@@ -197,12 +198,12 @@ func (s *Socket) take() (burst []message) {
 	return burst
 }
 
-// retire accounts for a written burst, and reports whether small messages are coming thick and fast.
-func (s *Socket) retire(burst []message) (busy bool) {
-	size, count := 0, 0
+// retire accounts for a written burst, and returns how long the next ones should gather, if small ones are coming thick and fast.
+func (s *Socket) retire(burst []message) time.Duration {
+	size, count, records := 0, 0, 0
 	for _, m := range burst {
 		size += len(m.head) + len(m.body)
-		count += max(m.records, 1)
+		count, records = count+max(m.records, 1), records+m.records
 	}
 	clear(burst)
 	o := &s.outbox
@@ -215,7 +216,13 @@ func (s *Socket) retire(burst []message) (busy bool) {
 		o.shrunk = nil
 	}
 	o.spare = burst[:0]
-	return count+len(o.queue) > 1 && size+o.backlog < mostHeld
+	switch {
+	case count+len(o.queue) <= 1 || size+o.backlog >= mostHeld:
+		return 0
+	case records >= manyRecords && s.masks:
+		return longLinger
+	}
+	return linger
 }
 
 func (s *Socket) write(burst []message) (err error) {

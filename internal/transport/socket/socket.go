@@ -89,6 +89,9 @@ func Accept(w http.ResponseWriter, r *http.Request, limits Limits, subprotocols 
 	return s, nil
 }
 
+// smallReader is enough above TLS, which holds each record anyway. The HTTP server's would add a quarter to an idle connection's heap.
+const smallReader = 256
+
 // A hijacker slips a corkable under the WebSocket library.
 type hijacker struct {
 	http.ResponseWriter
@@ -101,6 +104,9 @@ func (h *hijacker) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 		return nil, nil, err
 	}
 	h.wire.Conn = conn
+	if _, buffered := conn.(*tls.Conn); buffered && buffers.Reader.Buffered() == 0 {
+		buffers.Reader = bufio.NewReaderSize(conn, smallReader)
+	}
 	// The corkable does the buffering; this only has to hold a frame's header.
 	return h.wire, bufio.NewReadWriter(buffers.Reader, bufio.NewWriterSize(h.wire, 16)), nil
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // maxAssembling bounds the memory of the messages that wait for pieces, in largest messages.
-const maxAssembling = 4
+const maxAssembling = 2
 
 // A Receiver is the end of a link that gets what a Sender sends. Its own messages go on the main link as they are.
 type Receiver struct {

@@ -1,4 +1,4 @@
-// Proofs that a purchase or a request has expired unpaid, as docs/version-5.md defines them.
+// Proofs that a purchase or a request has expired unpaid, as docs/protocol.md defines them.
 
 import type { AbsenceProof, Closed, Hex, PaymentRequest } from "./api.js";
 import { Tag, bytes32, fromHex, hash, join, toHex, u32 } from "./bytes.js";

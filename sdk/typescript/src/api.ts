@@ -462,6 +462,8 @@ export interface BlockParams {
   sub_blocks?: boolean;
   /** Give only sub-blocks that this node holds itself. */
   local?: boolean;
+  /** Give the receipts and sub-blocks of this partial block only. A whole block's can be too large for one answer. */
+  part?: number;
 }
 
 export interface Block {
@@ -484,6 +486,8 @@ export interface SubscribeParams {
   share?: { index: number; of: number };
   /** Makes the share keep the receipts that its accounts pay, too. Shares then overlap. */
   payers?: boolean;
+  /** What these accounts are paid does not count for their share. With `payers`, every share keeps what they pay. */
+  spread?: string[];
   no_receipts?: boolean;
   /** Add the headers and certificates. */
   signed?: boolean;
@@ -495,6 +499,8 @@ export interface SubscribeParams {
 export interface ChainEvent {
   type: "partial" | "locked" | "final" | "revoked" | "heartbeat";
   position: Position;
+  /** That of a partial block. */
+  slot?: number;
   /** Resumes just after this event, at any node. */
   cursor: string;
   /** Set while no current node is in reach. */

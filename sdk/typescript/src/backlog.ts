@@ -57,11 +57,13 @@ export class Backlog {
     this.#first = number + 1;
   }
 
-  room(now: number): Room {
+  /** A purchase that has failed before gets only half of a slow connection's room, so that a refused crowd leaves some for new ones. */
+  room(now: number, repeat = false): Room {
     this.#noteDelay(now);
-    const excess = this.#sentAt.length + this.reserved - Math.floor(this.#carriedLately(now));
-    if (now < this.#slowUntil && excess >= FEW_SENDS) return "backed up";
-    return excess >= BURST_SENDS ? "busy" : "free";
+    const queued = this.#sentAt.length + this.reserved;
+    const carried = Math.floor(this.#carriedLately(now));
+    if (now < this.#slowUntil && queued >= (repeat ? Math.floor(carried / 2) : carried) + FEW_SENDS) return "backed up";
+    return queued >= carried + BURST_SENDS ? "busy" : "free";
   }
 
   get #allowedWait(): number {

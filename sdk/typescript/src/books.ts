@@ -67,6 +67,11 @@ export interface Party {
   fees_refunded: Total;
   issued: Total;
   redeemed: Total;
+  /**
+   * What its side received from everybody else, less what it paid or issued to them. It may be negative. A group's side
+   * includes the issuers among its members, and an issuer's the groups that it is in.
+   */
+  position: Amount;
   /** `with` names the parties of the accounts on the other side, and is empty for everybody else. `net` may be negative. */
   flows: { with: string[]; in: Total; out: Total; net: Amount }[];
 }

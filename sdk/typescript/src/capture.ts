@@ -203,10 +203,13 @@ export class Capturer {
     try {
       return await this.#recall(asking);
     } catch (verdict) {
-      const unseconded = !known || (verdict instanceof HoldClosedError && (verdict.status?.state ?? "open") === "open");
-      if (unseconded && !this.#closed && this.#fence) await this.#probe();
-      if (!unseconded || this.#closed) throw verdict;
-      return this.#doubtNode();
+      // Such an answer says nothing of what has closed it.
+      const callsOpen = verdict instanceof HoldClosedError && (verdict.status?.state ?? "open") === "open";
+      if (known && !callsOpen) throw verdict;
+      if (this.#closed) throw known ? new HoldClosedError(undefined, "it calls the hold open") : verdict;
+      if (this.#fence) await this.#probe();
+      // An earlier call like this one may have closed it since the index answered.
+      return this.#closed ? this.#doubtClosure() : this.#doubtNode();
     }
   }
 

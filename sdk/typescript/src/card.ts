@@ -25,6 +25,8 @@ export interface CardTap {
   send_seed: Hex;
   /** A `CardTill` has reported a denial, and so sends the tap no more. */
   denied?: boolean;
+  /** It is settled, and only saved so that a restarted till does not make the same attempt again. */
+  declined?: boolean;
 }
 
 const SELECT = fromHex("0x00a4040008f04b45535452454c00");

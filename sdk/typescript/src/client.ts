@@ -79,7 +79,6 @@ import { verifyBalance } from "./proof.js";
 import {
   marksRequest,
   LONGEST_LIFETIME_MS,
-  SLOT_MS,
   PROMPT_LIFETIME_MS,
   PURCHASE_LIFETIME_MS,
   checkPayee,
@@ -366,6 +365,11 @@ export class Client {
     return signTap(card, holder.key, purchase, stampFor(purchase, this.#nodes.latest));
   }
 
+  /** Tells of an attempt that was declined before this client began, so that `readCard` makes a new one. A `CardTill` does that itself. */
+  recallDecline(id: Hex): void {
+    this.#nodes.declines.add(id);
+  }
+
   #purchaseFor(request: PaymentRequest, payer: string, fence: number, lifetimeMs: number): Purchase {
     request = readRequest(request);
     if (this.#parentOf(request) && !request.since && !isReusable(request))
@@ -546,7 +550,8 @@ export class Client {
    * Pays each row of a payout that has not been paid, after checking that the account can afford them all. The ledger
    * remembers the paid rows, so it is safe to call again after any error or crash, from any machine, and twice at once.
    *
-   * If it resolves, all rows are paid and final. Each result that is paid or declined is proven, except in a dry run.
+   * If it resolves, all rows are paid and final. Each result that is paid or declined is proven, except in a dry run,
+   * and so is its id unless that is marked `idUnproven`.
    * If it has sent anything and fails, it throws a PayoutError with each row's result.
    */
   async payOut(key: Signer, payout: Payout, options: PayoutOptions = {}): Promise<RowResult[]> {
@@ -565,7 +570,7 @@ export class Client {
     };
     const agreedRows = (keys: Hex[]) => this.#agreedRecords(keys, options.signal, accountOf(key));
     const confirmed = (record: Hex) => this.#confirmedRecord(record, options.signal);
-    const hasPassed = (time: number) => this.#hasPassed(time, options.signal);
+    const hasPassed = async (time: number) => (await this.#timekeeper.provenTime(options.signal)) >= time;
     const agreedThat = (record: Hex, holds: (found: Found) => boolean) =>
       this.#agreedThat(record, holds, options.signal);
     const payer = { pay, payProven, proves, prove, expectFinal, rows, agreedRows, agreedThat, confirmed, hasPassed };
@@ -796,9 +801,10 @@ export class Client {
    * silent, goes stale or skips a partial block, it carries on from the same place at another. To carry on after a
    * restart, save an event's cursor together with what the event caused, and pass it in `params`.
    *
-   * Events have no proofs: confirm a payment with `wait` before handing over goods. While no current node is in
-   * reach it yields a stale heartbeat. An event that is two seconds old is stale too, also in a backlog.
+   * Events have no proofs: confirm a payment with `wait` before handing over goods. Once every node has failed, or none
+   * has been heard for two seconds, it yields a stale heartbeat. An event that old is stale too, also in a backlog.
    * If every node says that it lacks what follows the cursor, it throws a ResetError.
+   * So it does if a node has given it a cursor from which others break the sequence: two of them, or one for ten seconds.
    * A node that is out of reach may have the events, so it waits for that one.
    * If the nodes' chain contradicts what the cursor was told is final, it throws a ConflictError.
    */
@@ -890,15 +896,6 @@ export class Client {
     return unprovenRecords(keys, "final", found);
   }
 
-  #hasPassed(time: number, signal: AbortSignal | undefined): Promise<boolean> {
-    return new Agreement(this.#nodes.urls.map(redact)).reach(async (node) => {
-      const tour = Object.assign(new Tour(this.#nodes, signal), { node });
-      const { slot, as_of } = await tour.followUp<Status>(await tour.link(), "kestrel_status", {});
-      if (as_of.stale) throw new StaleError();
-      return slot * SLOT_MS >= time;
-    }, String);
-  }
-
   /** Describes the node that the client is using. That is a stale one only if no current one is in reach. */
   async status(options: Options = {}): Promise<Status> {
     const { signal } = checkMembers(options, OPTIONS);
@@ -918,7 +915,7 @@ export class Client {
   async block(params: BlockParams = {}, options: Options = {}): Promise<Block> {
     const { signal } = checkMembers(options, OPTIONS);
     const tour = new Tour(this.#nodes, signal);
-    const { number = 0 } = checkMembers(params, { number: 1, receipts: 1, sub_blocks: 1, local: 1 });
+    const { number = 0 } = checkMembers(params, { number: 1, receipts: 1, sub_blocks: 1, local: 1, part: 1 });
     tour.afterEnd = number > 0;
     const block = await tour.read(
       (link) => tour.call<Block>(link, "kestrel_block", params, BRIEFLY_MS),

@@ -19,11 +19,25 @@ export const LAST_LOOK_MS = 10;
 /** The HTTP statuses by which a node, or a proxy before it, says to try later, and the code of the error that stands for them. */
 const TRY_LATER = [429, 502, 503, 504];
 const OVERLOADED = 2001;
+const LONGEST_REFUSAL = 4096;
+const CROWDED_PAUSE_MS = 250;
 const GREETING_CALLS = 2;
 
 /** Reads a Retry-After header, which has seconds or a date. */
 function retryAfterMs(header = ""): number {
   return /^\d+$/.test(header) ? 1000 * Number(header) : Math.max(Date.parse(header) - Date.now(), 0);
+}
+
+/** Returns the error in the body of a refused upgrade, if a node has written that and not a proxy. */
+async function nodesOwnRefusal(body: AsyncIterable<unknown>): Promise<ErrorObject | undefined> {
+  try {
+    let text = "";
+    for await (const piece of body) if ((text += piece).length > LONGEST_REFUSAL) return undefined;
+    const { error } = JSON.parse(text) as Message;
+    return error?.data?.retry ? error : undefined;
+  } catch {
+    return undefined;
+  }
 }
 
 /** The node fell silent. */
@@ -70,6 +84,8 @@ export class Connection {
 
   readonly #socket: WebSocket;
   readonly #turn: number;
+  readonly #hasToken: boolean;
+  #needed = false;
   /** Calls wait under their ids. */
   readonly #waiters = new Map<number | "open" | "event", Waiter>();
   readonly #events: { event: NodeEvent; characters: number }[] = [];
@@ -79,7 +95,6 @@ export class Connection {
   #lastId = 0;
   /** What has come before the greeting's calls were made, until they are. */
   #early: unknown[] | undefined;
-  /** How many calls have been answered. */
   #answered = 0;
 
   /**
@@ -91,9 +106,10 @@ export class Connection {
     token?: string,
     greets = false,
     private readonly payment?: Hex,
-    spare = false,
+    private spare = false,
   ) {
     this.url = redact(url);
+    this.#hasToken = token !== undefined || url.includes("@");
     this.#turn = turns.get(this.url) ?? 0;
     // A browser can set no other header.
     const notes = greets ? [`kestrel.protocol.${LATEST_PROTOCOL}`, "kestrel.greeting"] : [];
@@ -116,20 +132,20 @@ export class Connection {
       this.#socket.once("open", () => socket.prependListener("data", () => this.#noteBytes())),
     );
     // A browser hides the answer to a WebSocket that was refused.
-    this.#socket.once?.("unexpected-response", (_, { statusCode = 0, headers }) => {
+    this.#socket.once?.("unexpected-response", async (_, response) => {
+      const { statusCode = 0, headers } = response;
       if (!TRY_LATER.includes(statusCode)) return this.#drop(`Unexpected server response: ${statusCode}`);
-      const data = {
-        reason: "overloaded",
-        retry: "later",
-        retry_after_ms: retryAfterMs(headers["retry-after"]),
-      } as const;
-      this.close(new RpcError({ code: OVERLOADED, message: `${this.url} answers ${statusCode}`, data }));
+      const byProxy = this.#later(`answers ${statusCode}`, retryAfterMs(headers["retry-after"]));
+      this.close(new RpcError((await nodesOwnRefusal(response)) ?? byProxy));
     });
     this.#socket.binaryType = "arraybuffer";
     this.#socket.onopen = () => this.#waiters.get("open")?.resolve(undefined);
     this.#socket.onmessage = ({ data }) => this.#receive(data);
     // Browsers give no message.
-    this.#socket.onerror = ({ message }) => this.#drop(message || "the connection failed");
+    this.#socket.onerror = ({ message = "" }) =>
+      message.includes("alert internal error")
+        ? this.close(new RpcError(this.#later("refuses the TLS handshake, as a crowded node does", CROWDED_PAUSE_MS)))
+        : this.#drop(message || "the connection failed");
     this.#socket.onclose = () => this.#drop("the connection closed");
   }
 
@@ -159,6 +175,24 @@ export class Connection {
     return answer.finally(() => this.backlog.answered(number, performance.now()));
   }
 
+  /** Notes that work which is not spare uses the connection. It then no longer gives way to others of its token. */
+  keep(patienceMs: number): void {
+    this.#needed = true;
+    this.tellPlace(patienceMs);
+  }
+
+  /** Tells the node whether it is spare, which it is unless it has been kept. */
+  tellPlace(patienceMs: number): void {
+    const spare = !this.#needed;
+    if (this.#hasToken && spare !== this.spare) this.call("kestrel_spare", { spare }, patienceMs).catch(() => {}); // An older node refuses.
+    this.spare = spare;
+  }
+
+  /** How many calls have been answered. */
+  get answered(): number {
+    return this.#answered;
+  }
+
   /** What arrived before a failure is still handed out. */
   async nextEvent(patienceMs: number): Promise<NodeEvent> {
     for (;;) {
@@ -177,6 +211,14 @@ export class Connection {
     // In Node, a polite close would keep the process alive until a dead peer answered.
     if (typeof this.#socket.terminate === "function") this.#socket.terminate();
     else this.#socket.close();
+  }
+
+  #later(how: string, retry_after_ms: number): ErrorObject {
+    return {
+      code: OVERLOADED,
+      message: `${this.url} ${how}`,
+      data: { reason: "overloaded", retry: "later", retry_after_ms },
+    };
   }
 
   #drop(why: string): void {

@@ -4,14 +4,20 @@ import { NO_ID, UndecidedError } from "./errors.js";
 
 const MOST_DECLINES = 256;
 
+export const isWorthAnotherTry = (declined: ProvenReceipt): boolean =>
+  marksRequest(declined.salt) && declined.reason !== "already_paid";
+
 /** A client's latest attempts at requests that were declined, and are worth another try. */
 export class RecentDeclines {
   #ids: Hex[] = [];
 
   note(receipt: ProvenReceipt): ProvenReceipt {
-    if (marksRequest(receipt.salt) && receipt.reason !== "already_paid")
-      this.#ids = [...this.#ids, receipt.id].slice(-MOST_DECLINES);
+    if (isWorthAnotherTry(receipt)) this.add(receipt.id);
     return receipt;
+  }
+
+  add(id: Hex): void {
+    if (!this.has(id)) this.#ids = [...this.#ids, id].slice(-MOST_DECLINES);
   }
 
   has(id: Hex): boolean {

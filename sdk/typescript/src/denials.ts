@@ -6,8 +6,8 @@ import { DeniedError, RpcError } from "./errors.js";
 const LASTS_MS = 1000;
 const LASTS_AFTER_A_SEND_MS = 2000;
 
-/** How long to wait before asking again about a denial that is not believed yet. */
-export const DENIAL_PAUSE_MS = LASTS_MS / 4;
+/** How long to wait before sending again after a denial that is not believed yet. */
+const PAUSE_MS = LASTS_MS / 4;
 
 /** Whether a node has refused a send because its key has no authority. */
 export function isDenial(failure: unknown): boolean {
@@ -18,11 +18,17 @@ export function isDenial(failure: unknown): boolean {
 export class Denials {
   /** When the present run of them began, if the latest send was denied. */
   #first: number | undefined;
+  #latest = 0;
   /** The sends that may have reached a lane, and are not known to be dropped. */
   #open = 0;
 
   get running(): boolean {
     return this.#first !== undefined;
+  }
+
+  /** How long it is until the next send. */
+  get pauseMs(): number {
+    return Math.max(this.#latest + PAUSE_MS - performance.now(), 0);
   }
 
   dropped(): void {
@@ -37,8 +43,9 @@ export class Denials {
       if (!refusal?.refused) this.#open++;
       return;
     }
-    this.#first ??= performance.now();
+    this.#latest = performance.now();
+    this.#first ??= this.#latest;
     const needed = this.#open > 0 ? LASTS_AFTER_A_SEND_MS : LASTS_MS;
-    if (performance.now() - this.#first >= needed) throw new DeniedError(id, refusal);
+    if (this.#latest - this.#first >= needed) throw new DeniedError(id, refusal);
   }
 }

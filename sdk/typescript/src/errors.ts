@@ -377,8 +377,9 @@ export class OutdatedError extends ProofError {
 }
 
 /**
- * Every node lacks what follows a subscription's cursor. Payments up to `position` may have been missed,
- * and a receipt that was not locked may or may not have survived: no later event speaks for it.
+ * Every node lacks what follows a subscription's cursor, or nodes keep breaking the sequence from a cursor that one has given.
+ * Payments up to `position` may have been missed, and a receipt that was not locked may or may not have survived:
+ * no later event speaks for it.
  */
 export class ResetError extends KestrelError {
   override name = "ResetError";
@@ -392,8 +393,8 @@ export class ResetError extends KestrelError {
   /** Unless this is set, the gap is unverified: nothing shows that the node is on the cursor's side of any fork. */
   readonly kept: boolean;
 
-  constructor(event: NodeEvent) {
-    super(`the nodes' history only starts after block ${event.position.block}`);
+  constructor(event: NodeEvent, message = `the nodes' history only starts after block ${event.position.block}`) {
+    super(message);
     this.cursor = event.cursor;
     this.position = event.position;
     this.inDoubt = event.receipts ?? [];

@@ -16,13 +16,18 @@ const REQUEST_MEMORY = 14 * 86_400;
 
 export type Absentee = { id: Hex } | { request: PaymentRequest };
 
-const expiryOf = (of: Absentee) => ("id" in of ? (lastSlot(of.id) + 1) / 2 : of.request.expiry);
+export const expiryOf = (of: Absentee) => ("id" in of ? (lastSlot(of.id) + 1) / 2 : of.request.expiry);
 
 /** Whether an honest node has a proof, on a chain whose proofs cover some expiries, and that has reached a second. */
 export function isProvable(of: Absentee, covers: (expiry: number) => boolean, reached: number): boolean {
   const expiry = expiryOf(of);
   if (expiry === NEVER || ("request" in of && !marksRequest(of.request.salt))) return false;
   return "request" in of && of.request.since ? covers(NEVER - 1) && reached < expiry + REQUEST_MEMORY : covers(expiry);
+}
+
+/** Leaves out the chain's end, which the node is asked to prove. */
+export function saysNever(failure: unknown): failure is RpcError {
+  return failure instanceof RpcError && failure.retry === "never" && failure.reason !== "chain_ended";
 }
 
 /** Returns a node's proof, once that is verified. */
@@ -34,8 +39,7 @@ export async function proveAbsence(tour: Tour, link: Link, of: Absentee, network
   const { proof } = await tour
     .followUp<{ proof: AbsenceProof }>(link, "kestrel_absence", question, 2 * BRIEFLY_MS)
     .catch((failure) => {
-      const refuses = failure instanceof RpcError && failure.retry === "never" && failure.reason !== "chain_ended";
-      throw refuses ? new ProofError(`the node does not prove the expiry: ${failure.message}`) : failure; // Another may.
+      throw saysNever(failure) ? new ProofError(`the node does not prove the expiry: ${failure.message}`) : failure; // Another may.
     });
   verifyAbsence(network, proof, of);
   return proof;

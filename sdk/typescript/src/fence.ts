@@ -1,4 +1,4 @@
-// A decline rules out its account's earlier attempts by putting up a fence, as docs/version-5.md defines it.
+// A decline rules out its account's earlier attempts by putting up a fence, as docs/protocol.md defines it.
 
 import type { Address, Hex, PaymentRequest, ProvenReceipt } from "./api.js";
 import { Tag, bytes20, bytes32, hash } from "./bytes.js";

@@ -4,7 +4,7 @@ import { ConflictError, ResetError, RpcError, SignerError, StaleError } from "./
 import { isForbidden } from "./login.js";
 import { Lookout } from "./lookout.js";
 import { verifyAnchor } from "./network.js";
-import { isLeftBehind } from "./nodes.js";
+import { type Link, isLeftBehind } from "./nodes.js";
 import { Pace } from "./pace.js";
 import { Poll } from "./poll.js";
 import { StandbyLink } from "./standby-link.js";
@@ -16,6 +16,9 @@ import { Moved } from "./watch.js";
 
 /** The longest time between a quiet subscription's heartbeats. */
 const QUIET_MS = 1000;
+
+/** How long a loop may go without an event before it is told, whatever the follower is waiting for. */
+const LONGEST_SILENCE_MS = 2000;
 
 /** How often a lock is verified. It takes operators far longer to sign a restart. */
 const LOCK_INTERVAL_MS = 60_000;
@@ -39,6 +42,8 @@ export class Follower {
   #opened = { seq: 0, stale: false };
   /** As last yielded. */
   #stale = false;
+  /** When the loop was done with the last event. */
+  #heardAt = performance.now();
   /** The loop is waiting for an event on this connection, so a silence is the node's doing. */
   #waitingOn: Connection | undefined;
   /** A current node's chain contradicts the cursor, and none has carried on from it since. */
@@ -53,7 +58,7 @@ export class Follower {
 
   constructor(
     private readonly tour: Tour,
-    /** Its cursor is always that of the last event yielded. */
+    /** Its cursor is that of the last event taken, or after a break that of the trail's checkpoint. */
     private params: SubscribeParams,
     /** The loop needs the client's shared connection. That is made first, or subscriptions could take all that a token allows. */
     private readonly asks = false,
@@ -79,7 +84,7 @@ export class Follower {
       } catch (failure) {
         if (failure instanceof ResetError || failure instanceof ConflictError) throw failure;
         if (failure instanceof Moved) this.tour.node = failure.node;
-        else if (!(failure instanceof Overflow)) await this.#recover(failure);
+        else if (!(failure instanceof Overflow)) yield* this.#await(this.#recover(failure));
       }
       if (this.tour.laps > 0) yield* this.#warn();
     }
@@ -103,34 +108,39 @@ export class Follower {
     yield { type: "heartbeat", position: this.#trail.head, cursor, stale: true };
   }
 
+  /** Waits for something, and warns the loop if that falls due meanwhile. */
+  async *#await<T>(pending: Promise<T>): AsyncGenerator<ChainEvent, T> {
+    const leftMs = Math.max(this.#heardAt + LONGEST_SILENCE_MS - performance.now(), 0);
+    if (!this.#stale && !(await settlesWithin(pending, leftMs))) yield* this.#warn();
+    return pending;
+  }
+
   /** Follows one node for as long as it serves. The connection is its own, so a slow loop holds up nothing else. */
   async *#visit(): AsyncGenerator<ChainEvent, never> {
     const { nodes, node, signal } = this.tour;
-    const shared = this.asks ? (await abortable(nodes.link(node), signal)).connection : undefined;
+    const shared = this.asks ? (yield* this.#await(abortable(nodes.link(node), signal))).connection : undefined;
     const open = this.#standby?.handOver();
     this.#standby = undefined;
+    nodes.offerPlace(node);
     const dialing = open ? Promise.resolve(open) : nodes.dial(node);
     try {
-      const opening = abortable(dialing, signal).then((link) =>
-        this.tour.followUp<{ cursor: string; as_of?: AsOf }>(link, "kestrel_subscribe", this.params),
+      const link = yield* this.#await(abortable(dialing, signal));
+      const askedAt = performance.now(); // The answer may be late.
+      const opened = yield* this.#await(
+        this.tour.followUp<{ cursor: string; slot?: number; as_of?: AsOf }>(link, "kestrel_subscribe", this.params),
       );
-      // The chain goes on while a node's rate is waited out.
-      if (!(await settlesWithin(opening, 2 * nodes.patienceMs))) yield* this.#warn();
-      const opened = await opening;
-      const link = await dialing;
       this.#refusals = 0;
       this.#opened = opened.as_of ?? { seq: 0, stale: false };
-      const pace = new Pace(this.#opened.seq, performance.now());
+      const pace = new Pace(this.#opened.seq, askedAt);
+      if (opened.as_of) pace.opened(opened.as_of, opened.slot);
       if (!this.params.cursor) {
         if (isLeftBehind(link, this.#opened.seq, this.#opened.stale)) throw new StaleError(); // Its cursor would be on the branch that has ended.
         this.#beginAt(opened.cursor);
       }
       if (shared) {
         // It may have ended without a word, and then this connection must make room. A refusal shows life too.
-        await abortable(
-          shared.call("kestrel_status", {}, nodes.patienceMs).catch(() => {}),
-          signal,
-        );
+        const asking = shared.call("kestrel_status", {}, nodes.patienceMs).catch(() => {});
+        yield* this.#await(abortable(asking, signal));
         if (shared.failure) throw shared.failure;
       }
       this.#lookout.opened(node, this.#opened.seq, performance.now());
@@ -139,28 +149,29 @@ export class Follower {
           if (failure instanceof Silence) this.#lookout.gaveUp();
           throw failure;
         });
-        // The chain goes on while a large event arrives.
-        if (!(await settlesWithin(next, 2 * this.#patienceMs))) yield* this.#warn();
-        const received = await next;
+        const received = yield* this.#await(next);
         this.#lookout.arriving(link.connection.arrivingAt);
         if (nodes.stop) throw nodes.stop;
         const undone = isLeftBehind(link, received.position?.seq ?? 0, received.stale);
         const event = this.#take(undone ? { ...received, conflict: true, stale: true } : received);
-        if (!event.stale) this.#refreshLock(node).catch(() => {}); // The stream does not depend on it.
+        if (!event) continue;
+        if (!event.stale) this.#refreshLock(link).catch(() => {}); // The stream does not depend on it.
         const now = performance.now();
         // A quiet trail has no head until its first receipt.
         const seq = event.type === "heartbeat" ? event.position.seq : this.#trail.reached;
+        if (event.type === "partial") pace.dated(event.position, event.slot);
         const { old, ask } = pace.heard(seq, now, event.stale);
         if (ask) {
           // It asks on the subscription's own connection, since a token may allow no other.
           link.connection
             .call<Status>("kestrel_status", {}, HEAD_PATIENCE_MS)
-            .then(({ as_of }) => pace.saw(as_of, now))
+            .then(({ as_of, slot }) => pace.saw(as_of, now, slot))
             .catch(() => {}); // It asks again in a second.
         }
         this.#stale ||= old;
         this.#lookout.standby.shown(event, now);
         yield old ? { ...event, stale: true } : event;
+        this.#heardAt = performance.now();
         this.#lookout.standby.busy(now, performance.now());
         this.#lookout.heard(event, performance.now());
         if (this.#lookout.lags()) yield* this.#warn();
@@ -250,10 +261,11 @@ export class Follower {
    * Verifies the node's latest final block now and then. Events have no proofs, so a client that only follows
    * would otherwise hold nothing that disproves an ordinary restart.
    */
-  async #refreshLock(node: number): Promise<void> {
+  async #refreshLock(own: Link): Promise<void> {
     if (performance.now() < this.#lockDue) return;
     this.#lockDue = performance.now() + LOCK_INTERVAL_MS;
-    const link = await this.tour.nodes.link(node);
+    // The shared connection outlasts this visit, but the token may have no place for it.
+    const link = await this.tour.nodes.link(own.node, true).catch(() => own);
     const { anchor } = await this.tour.call<Block>(link, "kestrel_block", {});
     if (anchor) verifyAnchor(link.network, anchor);
   }
@@ -266,9 +278,10 @@ export class Follower {
     if (this.#lookout.prefers(node, as_of, performance.now())) visit.close(new Moved(node));
   }
 
-  #take(received: NodeEvent): ChainEvent {
+  #take(received: NodeEvent): ChainEvent | undefined {
     this.#object(received);
-    const event = this.#trail.extend(received, this.tour.nodes.urls[this.tour.node]!);
+    const event = this.#extendTrail(received);
+    if (!event) return void this.#resumeAt(received.cursor);
     if (event.type === "reset") throw new ResetError(event);
     if (!event.stale) {
       this.tour.served();
@@ -277,6 +290,15 @@ export class Follower {
     this.#stale = event.stale ?? false;
     this.#resumeAt(event.cursor);
     return event as ChainEvent;
+  }
+
+  #extendTrail(received: NodeEvent): NodeEvent | undefined {
+    try {
+      return this.#trail.extend(received, this.tour.nodes.urls[this.tour.node]!, this.params.cursor!);
+    } catch (broken) {
+      this.params = { ...this.params, cursor: this.#trail.checkpoint ?? this.params.cursor };
+      throw broken;
+    }
   }
 
   /** Throws if there is a reason to leave the node instead of yielding its event. */

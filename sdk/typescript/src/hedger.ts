@@ -1,6 +1,8 @@
 import type { Stage } from "./advisor.js";
 import { LAST_LOOK_MS } from "./connection.js";
+import type { Link } from "./nodes.js";
 import type { Tour } from "./tour.js";
+import { WAKING_HEAD_START_MS } from "./watchdog.js";
 
 /** With half of the nodes silent, one payment in 64 meets six of them in a row. */
 const MOST_HEDGES = 6;
@@ -83,18 +85,28 @@ export class Hedger {
     return Math.max(2 * this.tour.nodes.advisor.usualLimit("receipt") - (performance.now() - this.#sentAt!), 0);
   }
 
-  /** Settles as the promise does, unless that takes unusually long and the budget allows a hedge. Then it throws Hedged. */
-  async wait<T>(stage: Stage, promise: Promise<T>): Promise<T> {
+  /** How long ago the latest send left. */
+  get waitedMs(): number {
+    return performance.now() - this.#sentAt!;
+  }
+
+  /**
+   * Settles as the promise does, unless that takes unusually long and the budget allows a hedge. Then it throws Hedged.
+   * With a link, it does so sooner if that answers nothing at all.
+   */
+  async wait<T>(stage: Stage, promise: Promise<T>, link?: Link): Promise<T> {
     if (!this.active) return promise;
     const [leftMs, from, sentAt] = [this.#leftMs(stage), this.tour.node, this.#sentAt!];
     let timer: ReturnType<typeof setTimeout> | undefined;
     const { onUnanswered } = this.tour.nodes.advisor;
     let leave = (_: number) => {};
+    let stopWatching: (() => void) | undefined;
     const overdue = new Promise<never>((_, reject) => {
       const decide = () => this.#hedge(stage) && reject(new Hedged());
       // An idle wallet pays while it asks for the time, and that question is the first to be overdue.
       leave = (node) => void (node === this.tour.node && stage !== "receipt" && decide());
       onUnanswered.add(leave);
+      stopWatching = link && this.#onSilence(link, leftMs, decide);
       // If this process was busy, the answer may lie unread in the socket. So it looks once more.
       timer = setTimeout(() => (timer = setTimeout(decide, LAST_LOOK_MS)), Math.max(leftMs - LAST_LOOK_MS, 0));
     });
@@ -106,8 +118,26 @@ export class Hedger {
       throw failure;
     } finally {
       clearTimeout(timer);
+      stopWatching?.();
       onUnanswered.delete(leave);
     }
+  }
+
+  /**
+   * Calls `hedge` if a node neither accepts nor tells its status, which a slow lane does at once. It returns the way to stop,
+   * or nothing if the usual limit is hardly longer, as a busy client's is.
+   */
+  #onSilence(link: Link, usualMs: number, hedge: () => void): (() => void) | undefined {
+    const [{ nodes }, { answered }] = [this.tour, link.connection];
+    const limitMs = WAKING_HEAD_START_MS + 2 * link.roundTripMs;
+    if (nodes.count === 1 || usualMs <= limitMs + WAKING_HEAD_START_MS) return undefined;
+    const askMs = limitMs / 2 - WAKING_HEAD_START_MS / 5;
+    const lastLook = () => (timer = setTimeout(() => link.connection.answered === answered && hedge(), LAST_LOOK_MS));
+    let timer = setTimeout(() => {
+      nodes.glanceAt(link, performance.now());
+      timer = setTimeout(lastLook, limitMs - askMs - LAST_LOOK_MS);
+    }, askMs);
+    return () => clearTimeout(timer);
   }
 
   /**

@@ -34,7 +34,7 @@ import { type Members, OPTIONS, type Options, checkMembers } from "./options.js"
 import { formatRequest, paysRequest } from "./request.js";
 import { type Signer, accountOf } from "./signer.js";
 import { redact, splitUrl } from "./url.js";
-import { abortable } from "./wait.js";
+import { abortable, onAbort } from "./wait.js";
 
 /** This is longer than an index waits for its database, so that its own error arrives first. */
 const PATIENCE_MS = 15_000;
@@ -43,7 +43,16 @@ const PLACE = { level: 1, not_before: 1 } as const;
 const QUERY: Members<Query> = { ...PLACE, outcome: 1, limit: 1, page: 1 };
 const DAYS: Members<Days> = { from: 1, to: 1, tz: 1 };
 const PERIOD: Members<PeriodQuery> = { ...DAYS, not_before: 1, limit: 1, page: 1 };
-const HISTORY: Members<HistoryQuery> = { ...QUERY, from: 1, to: 1, tz: 1, direction: 1, reference: 1, order: 1 };
+const HISTORY: Members<HistoryQuery> = {
+  ...QUERY,
+  from: 1,
+  to: 1,
+  tz: 1,
+  direction: 1,
+  reference: 1,
+  order: 1,
+  part: 1,
+};
 
 /**
  * Asks a `kestrel index` service about past payments, and manages its webhooks.
@@ -183,8 +192,8 @@ export class Index {
   }
 
   /** Adds up an account's final payments for each day. A day's totals can still grow until it is `complete`. */
-  async dailyTotals(account: string, days: Days, options?: Options): Promise<DailyTotals> {
-    return this.#get(`accounts/${parseAddress(account)}/totals`, checkMembers(days, DAYS), options);
+  async dailyTotals(account: string, days: Days & Pick<HistoryQuery, "part">, options?: Options): Promise<DailyTotals> {
+    return this.#get(`accounts/${parseAddress(account)}/totals`, checkMembers(days, { ...DAYS, part: 1 }), options);
   }
 
   /** Returns an account's opening and closing balances. For its balance at one time, give that as both `from` and `to`. */
@@ -220,9 +229,13 @@ export class Index {
     return this.#get(`${groupPath(group)}/statements`, checkMembers(query, PERIOD), options);
   }
 
-  /** Reports the fees and flows of a month such as "2027-01", for the token's groups. */
-  async settlement(query: { month: string; tz?: string }, options?: Options): Promise<Settlement> {
-    return this.#get("settlement", checkMembers(query, { month: 1, tz: 1 }), options);
+  /** Reports the fees, flows and positions of the token's groups, for a month such as "2027-01" or else `from` and `to`. */
+  async settlement(
+    query: { month?: string } & Pick<PeriodQuery, "from" | "to" | "tz">,
+    options?: Options,
+  ): Promise<Settlement> {
+    const { month } = checkMembers(query, { ...DAYS, month: 1 });
+    return this.#get(month === undefined ? "settlement/period" : "settlement", query, options);
   }
 
   /**
@@ -302,7 +315,7 @@ export class Index {
     const stop = new AbortController();
     const abort = () => stop.abort();
     const timer = setTimeout(abort, PATIENCE_MS);
-    signal?.addEventListener("abort", abort);
+    const leave = onAbort(signal, abort);
     let response, answer;
     try {
       signal?.throwIfAborted();
@@ -318,7 +331,7 @@ export class Index {
       throw new ConnectionError(`no index answered at ${this.url}: ${cause}`, { cause });
     } finally {
       clearTimeout(timer);
-      signal?.removeEventListener("abort", abort);
+      leave();
     }
     this.#answeredAt = Date.parse(response.headers.get("Date") ?? "");
     if (response.ok) return answer;

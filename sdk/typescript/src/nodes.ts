@@ -17,6 +17,7 @@ import {
 } from "./errors.js";
 import { waitOutRate } from "./follow-up.js";
 import { Logins } from "./login.js";
+import type { Glance } from "./nearby.js";
 import { LATEST_PROTOCOL, MAX_EPOCH, Network, checkBegun, epochOf, verifyAnchor } from "./network.js";
 import { doubled, hintOf, spread } from "./pause.js";
 import { SLOT_MS } from "./purchase.js";
@@ -49,6 +50,9 @@ export interface Link {
   laneDue: number;
   /** How long the first status took. */
   roundTripMs: number;
+  /** The latest answer to `Nodes.glanceAt`, and whether another is awaited. */
+  glance?: Glance;
+  glancing?: boolean;
 }
 
 /** What a node has said of itself, before any of it is checked. */
@@ -160,13 +164,19 @@ export class Nodes {
     );
   }
 
-  /** Returns the shared link to a node, and makes it if need be. One that is made `spare` gives way to its token's others. */
+  /** Returns the shared link to a node, and makes it if need be. While only `spare` work has used it, it gives way to its token's others. */
   async link(node: number, spare = false): Promise<Link> {
     const existing = this.#shared.get(node);
     const link = await (existing ?? this.#share(node, spare));
+    if (!spare) link.connection.keep(this.patienceMs);
     if (!existing || !link.connection.failure) return link;
     // Another operation may have replaced it while this one waited.
     return this.#shared.get(node) === existing ? this.#share(node, spare) : this.link(node, spare);
+  }
+
+  /** Makes the shared link to a node spare, unless it has been needed. So a program that only follows holds one place. */
+  offerPlace(node: number): void {
+    this.#linked.get(node)?.connection.tellPlace(this.patienceMs);
   }
 
   #beginWith(link: Link, failures: unknown[]): void {
@@ -209,10 +219,31 @@ export class Nodes {
     this.advisor.noteSlowness(link.node, as_of, performance.now());
   }
 
+  /** Returns the link to the nearest read node, if that is nearer than the node. */
+  readerBefore(node: number): Link | undefined {
+    const nearer = this.urls.slice(0, node).map((_, other) => this.#linked.get(other));
+    return nearer.find((link) => link?.status.role === "reader" && !link.connection.failure);
+  }
+
+  /** Asks for a node's status in the background, unless it is being asked, or has told it since a time. */
+  glanceAt(link: Link, since: number): void {
+    if (link.glancing || (link.glance && link.glance.at >= since)) return;
+    const asked = performance.now();
+    link.glancing = true;
+    link.connection
+      .call<Status>("kestrel_status", {}, this.patienceMs)
+      .then((status) => {
+        this.heard(link, status);
+        link.glance = { asOf: status.as_of, at: performance.now(), roundTripMs: performance.now() - asked };
+      })
+      .catch(() => {}) // That shows in the lack of a glance.
+      .finally(() => (link.glancing = false));
+  }
+
   /** Asks in the background whether the nearer nodes that did not answer are back. */
   recall(): void {
     for (const node of this.advisor.recall(performance.now())) {
-      this.statusOf(node).catch(() => {}); // It stays unanswered.
+      this.statusOf(node, true).catch(() => {}); // It stays unanswered.
     }
   }
 
@@ -223,12 +254,15 @@ export class Nodes {
 
   /** Repeats `#greet` for as long as the node, or a proxy before it, says to try later. */
   async #greetPatiently(node: number, putOff: () => void, signal: AbortSignal): Promise<Greeting> {
-    for (let refusals = 0, giveUp = performance.now() + CONNECT_PATIENCE_MS; ; refusals++) {
+    for (let refusals = 0, silent = false, giveUp = performance.now() + CONNECT_PATIENCE_MS; ; refusals++) {
       try {
         return await this.#greet(node, { putOff, signal, payment: this.ahead?.payment });
       } catch (failure) {
-        if (refusals === 0 && failure instanceof Silence && !signal.aborted) continue; // A balancer may choose better.
-        if (!(failure instanceof RpcError && failure.retry === "later")) throw failure;
+        silent = !silent && failure instanceof Silence && !signal.aborted && performance.now() < giveUp;
+        if (silent) continue; // A balancer may choose better, and a crowded node drops new connections.
+        // A program that has just restarted may find its token's places still taken.
+        if (!(failure instanceof RpcError && (failure.retry === "later" || failure.reason === "too_many_connections")))
+          throw failure;
         putOff();
         const pause = spread(Math.max(doubled(hintOf(failure), refusals), hintOf(failure)));
         if (performance.now() + pause >= giveUp) throw failure;
@@ -402,8 +436,8 @@ export class Nodes {
   }
 
   /** Returns a node's status. That is stale if the node is on a branch which has ended. */
-  async statusOf(node: number): Promise<Status> {
-    const link = await this.link(node);
+  async statusOf(node: number, spare = false): Promise<Status> {
+    const link = await this.link(node, spare);
     const { status } = await this.#askStatus(link);
     status.as_of.stale ||= isLeftBehind(link, status.as_of.seq);
     return status;

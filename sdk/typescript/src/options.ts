@@ -31,6 +31,7 @@ export const SUBSCRIPTION: Members<SubscribeParams> = {
   accounts: 1,
   share: 1,
   payers: 1,
+  spread: 1,
   no_receipts: 1,
   signed: 1,
   quiet: 1,

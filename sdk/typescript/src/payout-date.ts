@@ -1,4 +1,4 @@
-// What a payout's id says, as docs/version-5.md defines it.
+// What a payout's id says, as docs/protocol.md defines it.
 
 const DAY_MS = 86_400_000;
 /** For how many days before and after its date a payout can begin. */

@@ -58,15 +58,19 @@ export interface PayoutOptions extends Options {
 export interface RowResult {
   /** It is `declined` only once no earlier run can pay it either. That takes a second attempt, 12 s after the run's first decline. */
   state: "unpaid" | "paid" | "already_paid" | "declined" | "undecided";
-  /** That of the purchase that was paid, declined or left undecided. Another run's is left out if it could not be confirmed. */
+  /** That of the purchase that was paid, declined or left undecided. A paid row's is left out if it could not be confirmed, and may then be another run's. */
   id?: Hex;
   /** Why it was declined. An undecided row has one if another run could still pay it. */
   reason?: Reason;
+  /** A dry run has the state on the word of two nodes, or of the client's only one. No read can prove a row unpaid, so pay it only under the same id. */
+  unproven?: boolean;
+  /** The row is proven to be paid, but its id is the word of two nodes, or of the client's only one. That is usual above 256 rows. `wait` proves it. */
+  idUnproven?: boolean;
 }
 
 /**
  * A payout was refused, and nothing was paid: its id has no date or one too far ahead (`date`), or one over 35 days ago
- * (`closed`), a paid row is missing or differs (`changed`), the account is frozen or cannot afford it (`funds`), or the key may not sign it all (`denied`).
+ * (`closed`), the nodes do not find a paid row among these (`changed`, which has no proof), the account is frozen or cannot afford it (`funds`), or the key may not sign it all (`denied`).
  * Or some rows are not known to be paid (`incomplete`).
  */
 export class PayoutError extends KestrelError {
@@ -133,7 +137,7 @@ interface Payer {
   agreedThat(key: Hex, holds: (found: Found) => boolean): Promise<boolean>;
   /** Returns a final record by a proof, or else by the word of two nodes. */
   confirmed(key: Hex): Promise<Found>;
-  /** Whether the chain's time has reached this one, on the word of two nodes. */
+  /** Whether the chain's time has reached this one, by a proof. */
   hasPassed(time: number): Promise<boolean>;
   /** The chain's time, which no node can put forward. */
   provenTime(signal: AbortSignal | undefined): Promise<number>;
@@ -251,7 +255,11 @@ export class PayoutRun {
     const incomplete = (cause: unknown) =>
       new PayoutError("incomplete", `the payout is incomplete: ${cause}`, results(), { cause });
     const state = await this.#plan().catch((cause) => Promise.reject(this.#askedLedger ? incomplete(cause) : cause));
-    if (this.options.dryRun) return this.#proveEach(this.#confirmByRecords).then(results);
+    if (this.options.dryRun) {
+      await this.#proveEach(this.#confirmByRecords);
+      for (const row of this.#unpaid()) row.result = { ...row.result, unproven: true };
+      return results();
+    }
     const list = (this.#list = await abortable(listOf(this.key, this.rows), this.options.signal));
     // The count of paid rows lets this list take over from another. One that is too high could get a changed row paid again.
     if (state?.list !== toHex(list))
@@ -340,7 +348,8 @@ export class PayoutRun {
       }
       this.#askedLedger = false;
     }
-    throw new PayoutError(refusal.reason, refusal.message);
+    const doubt = ". A dry run cannot prove that the payout has not begun, so run it for real before you change the id";
+    throw new PayoutError(refusal.reason, refusal.message + (this.options.dryRun ? doubt : ""));
   }
 
   /**
@@ -381,7 +390,10 @@ export class PayoutRun {
     await this.#recall(this.#unpaid(), read);
     const strays = state.rows - this.#paid().length;
     if (strays > 0)
-      throw new PayoutError("changed", `${strays} paid rows are missing, or have another payee, amount or reference`);
+      throw new PayoutError(
+        "changed",
+        `${strays} paid rows are missing, or have another payee, amount or reference, or the nodes hide them`,
+      );
   }
 
   async #checkNewId(): Promise<void> {
@@ -565,14 +577,19 @@ export class PayoutRun {
     for (const row of this.#unproven()) row.result = { ...row.result, state: "undecided" };
   }
 
-  /** Follows the proof of all rows at once, which does not say by which purchases other runs paid. It drops the ids that it cannot confirm. */
+  /**
+   * Follows the proof of all rows at once, which does not say by which purchases they were paid: a node may have called
+   * this run's decline paid. It drops the ids that it cannot confirm. The rows are paid all the same.
+   */
   async #proveIds(): Promise<void> {
-    for (const row of this.#unproven()) row.proven = row.result.state === "paid";
-    const others = this.#unproven();
-    const proving =
-      others.length > MOST_ROWS_PROVEN ? this.#confirmByRecords(others) : this.#proveEach(this.#confirmByRecords);
-    await proving.catch(() => {}); // The rows are paid all the same.
-    for (const row of this.#unproven()) row.result = { state: "already_paid" };
+    const dropId = (row: Row) => Object.assign(row, { proven: true, result: { state: row.result.state } });
+    if (this.#unproven().length > MOST_ROWS_PROVEN) {
+      await this.#confirmByRecords(this.#unproven()).catch(() => {});
+      // Old receipts are not worth a proof each.
+      for (const row of this.#unproven()) if (row.result.state === "already_paid") dropId(row);
+    }
+    await this.#proveEach(this.#confirmByRecords).catch(() => {});
+    this.#unproven().forEach(dropId);
   }
 
   /** Compares the payout's final record with the paid rows. It returns that record's list, if it is proven. */
@@ -660,6 +677,7 @@ export class PayoutRun {
     for (const row of rows) {
       row.proven = ids.get(row) === row.result.id;
       if (!row.proven) throw new ProofError(`only one node calls row ${row.index + 1} paid`);
+      row.result = { ...row.result, ...(this.options.dryRun ? { unproven: true } : { idUnproven: true }) };
     }
   };
 }

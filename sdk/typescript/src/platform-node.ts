@@ -37,13 +37,18 @@ export function uptimeMs(): number {
   }
 }
 
+/** All the receipts of a full partial block take more than the 100 MiB that the ws package allows by default. */
+const LARGEST_MESSAGE = 256 << 20;
+
+type Route = { agent: http.Agent } | { lookup: LookupFunction };
+
 /** The ws package ignores Node's global agents. They lead to a proxy under NODE_USE_ENV_PROXY, or if the program has replaced them. */
-export function socketOptions(url: string, turn: number): [] | [{ agent: http.Agent } | { lookup: LookupFunction }] {
+export function socketOptions(url: string, turn: number): [] | [Route & { maxPayload: number }] {
   const { Agent, globalAgent: agent } = /^(https|wss):/i.test(url) ? https : http;
   const { options } = agent as { options?: { proxyEnv?: object } };
-  return agent.constructor !== Agent || options?.proxyEnv
-    ? [{ agent }]
-    : [{ lookup: rotated(overlappingLookup(), turn) }];
+  const route =
+    agent.constructor !== Agent || options?.proxyEnv ? { agent } : { lookup: rotated(overlappingLookup(), turn) };
+  return [{ ...route, maxPayload: LARGEST_MESSAGE }];
 }
 
 /** Node holds no WebSocket back. */

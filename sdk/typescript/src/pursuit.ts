@@ -1,6 +1,6 @@
 import type { Acceptance, Hex, Level, Payment, Progress, ProvenReceipt, Purchase, Receipt, Revocation } from "./api.js";
 import { NoRoom } from "./backlog.js";
-import { DENIAL_PAUSE_MS, Denials, isDenial } from "./denials.js";
+import { Denials, isDenial } from "./denials.js";
 import {
   DeclinedError,
   DeniedError,
@@ -15,9 +15,10 @@ import {
   UndecidedError,
   UnprovenError,
 } from "./errors.js";
-import { confirmExpiry } from "./expiry.js";
+import { confirmExpiry, expiryOf, saysNever } from "./expiry.js";
 import { Hedged, Hedger } from "./hedger.js";
 import { LEVELS, rank } from "./level.js";
+import { Nearby } from "./nearby.js";
 import type { Network } from "./network.js";
 import type { Link } from "./nodes.js";
 import { verifyReceipt } from "./proof.js";
@@ -28,14 +29,23 @@ import type { Signer } from "./signer.js";
 import { Tour } from "./tour.js";
 import { isTransferId } from "./transfer.js";
 import { decide } from "./verdict.js";
-import { abortable, sleep, within } from "./wait.js";
+import { abortable, settlesWithin, sleep, within } from "./wait.js";
 import { Moved } from "./watch.js";
+import { HEAD_START_MS } from "./watchdog.js";
 
 /** How long a node is asked to hold a question about a purchase without a receipt. A paused one is only noticed afterwards. */
 const HOLD_MS = 500;
 /** The same for a receipt's way to a higher level, so that one question is enough. The node is watched once that is overdue. */
 const FINALITY_HOLD_MS = 1500;
 const USUAL_FINALITY_MS = 1000;
+/** How long before a send a read node's status may have come, so that a gateway's sends share one. */
+const GLANCE_LIFE_MS = 50;
+/** How far the client's time may be from the chain's. */
+const CLOCK_ERROR_MS = 1000;
+/** A current node can prove an expiry well within so long. */
+const VERDICT_DUE_MS = 3000;
+
+class Dropped extends KestrelError {}
 
 /** What a payer has, and a shop that only waits has not. */
 export interface Wallet {
@@ -82,6 +92,9 @@ export class Pursuit {
   /** The lane of the latest send, and the last one that was given up. */
   #lane: number | undefined;
   #leftLane: number | undefined;
+  /** Set while the questions go to a nearer read node than the latest send did. */
+  #askingNearby: Link | undefined;
+  readonly #nearby = new Nearby();
   readonly #hedger: Hedger;
   readonly #denials = new Denials();
 
@@ -204,7 +217,7 @@ export class Pursuit {
 
   /** Drops what the nodes said before the client knew of a restart. Returns the receipt that `track` has yielded, if that is undone. */
   #forgetUndone(): ProvenReceipt | undefined {
-    this.#sent = this.#executed = undefined;
+    this.#sent = this.#executed = this.#askingNearby = undefined;
     this.tour.absence.clear();
     if (!this.#yielded) return undefined;
     const header = this.#yielded.proof.headers[0]!;
@@ -226,6 +239,7 @@ export class Pursuit {
 
   /** Sends the payment if one is called for, and asks once. */
   async #step(level: Level): Promise<ProvenReceipt | Revocation | undefined> {
+    if (this.#askingNearby) return this.#stepNearby(this.#askingNearby, level);
     const { queue } = this.tour.nodes;
     const turnToSend = this.#mustSend && queue.turn("send");
     if (turnToSend) await turnToSend;
@@ -240,34 +254,77 @@ export class Pursuit {
     }
     const turnToAsk = this.wallet && queue.turn("ask");
     if (turnToAsk) await this.#hedger.excuse(turnToAsk);
-    const denial = refusal instanceof DeniedError ? refusal : undefined;
+    if (this.#askingNearby) return undefined;
+    const denial = refusal instanceof DeniedError || isDenial(refusal) ? refusal : undefined;
     const answer = await this.#awaitAnswer(link, level).catch((failure) => Promise.reject(denial ?? failure));
-    if (denial && !answer.receipt) throw denial;
-    if (answer.id !== this.id) throw new KestrelError("the node answered about another purchase");
-    if (this.#shown && revokes(answer, this.#shown)) {
-      this.#executed = undefined;
-      return { level: "revoked", id: this.id, revoked: this.#shown.receipt };
-    }
-    this.#cursor = answer.cursor;
+    if (denial && !answer.receipt && answer.state !== "expired") throw denial;
+    const revocation = this.#revocationIn(answer);
+    if (revocation) return revocation;
     if (answer.state === "unknown" && this.#staleGraceMs > 0) return void this.#hedger.stillPending();
-    const receipt = await this.#judge(link, answer);
+    const receipt = await this.#judge(link, answer).catch((failure) => {
+      throw failure instanceof StaleError ? (refusal ?? failure) : failure;
+    });
     // A stale node answers at once, so asking it again would only spin.
-    if (answer.as_of.stale && (!receipt || rank(receipt.level) < rank(level))) throw new StaleError();
+    if (answer.as_of.stale && (!receipt || rank(receipt.level) < rank(level)))
+      throw (!receipt && refusal) || new StaleError();
     this.tour.served();
     if (refusal && !receipt) throw refusal;
     if (this.#sent && !receipt) this.#hedger.stillPending();
     return receipt;
   }
 
+  /** Notes an answer's cursor, unless it takes back the receipt on show. */
+  #revocationIn(answer: Payment): Revocation | undefined {
+    if (answer.id !== this.id) throw new KestrelError("the node answered about another purchase");
+    if (!this.#shown || !revokes(answer, this.#shown)) return void (this.#cursor = answer.cursor);
+    this.#executed = undefined;
+    return { level: "revoked", id: this.id, revoked: this.#shown.receipt };
+  }
+
+  /** Asks the nearest read node once. If that cannot help, the next step asks the node that took the send, and no failure is held against either. */
+  async #stepNearby(link: Link, level: Level): Promise<ProvenReceipt | Revocation | undefined> {
+    const leave = () => {
+      this.#nearby.failed();
+      this.#hedger.sent(); // The other node gets its time before a hedge.
+      this.#askingNearby = undefined;
+    };
+    try {
+      const answer = await this.#askNearby(link, level);
+      const revocation = this.#revocationIn(answer);
+      if (revocation) return (leave(), revocation);
+      const receipt = answer.state === "unknown" && answer.as_of.stale ? undefined : await this.#judge(link, answer);
+      const enough = receipt && rank(receipt.level) >= rank(level);
+      if (!enough && !this.#nearby.keeps(answer.as_of, performance.now())) leave();
+      if (enough || !answer.as_of.stale) this.tour.served();
+      return receipt;
+    } catch (failure) {
+      if (failure instanceof Hedged || this.tour.signal?.aborted) throw failure;
+      leave();
+      if (failure instanceof Dropped || failure instanceof ExpiredError) throw failure;
+      return undefined;
+    }
+  }
+
+  /** Fetches each proof at once, since that costs nothing here. It first waits for any receipt, if the lack of one would call for a hedge. */
+  async #askNearby(link: Link, level: Level): Promise<Payment> {
+    const { catchesUp } = this.#nearby;
+    const mayHedge = this.#sent && !this.#executed && !this.#shown && !catchesUp;
+    const asking = this.#question(link, mayHedge ? "provisional" : level, HOLD_MS, catchesUp);
+    const bounded = settlesWithin(asking, HOLD_MS + 2 * (HEAD_START_MS + link.roundTripMs)).then((inTime) =>
+      inTime ? asking : Promise.reject(new StaleError()),
+    );
+    return mayHedge ? this.#hedger.wait("receipt", bounded) : bounded;
+  }
+
   /**
    * Whether to ask about the purchase before backing off from a send that failed. If a hedge is refused, the send
-   * before it may still be on its way. And once the time is up, there may be a verdict.
+   * before it may still be on its way. And if the time may be up, there may be a verdict.
    * A denial says nothing of the sends before it.
    */
   #asksDespite(failure: unknown): boolean {
-    if (failure instanceof DeniedError) return true;
+    if (failure instanceof DeniedError || isDenial(failure)) return true;
     const refused = failure instanceof RpcError || failure instanceof StaleError;
-    return (this.#hedger.hedges > 0 && saysLater(failure)) || (refused && this.#lifeMs < 0);
+    return (this.#hedger.hedges > 0 && saysLater(failure)) || (refused && (this.#lifeMs ?? -1) < 0);
   }
 
   /**
@@ -290,27 +347,23 @@ export class Pursuit {
     // If no node is current, waiting at them, in place of pausing between laps, brings a revocation sooner.
     const touring = this.#shown !== undefined && tour.laps > 0;
     const graceMs = rising ? 0 : this.#staleGraceMs;
-    const while_stale = graceMs > 0 || touring || undefined;
-    const holdMs = this.#denials.running && !this.#executed ? 1 : HOLD_MS;
+    const holdMs = this.#denials.running && !this.#executed && !this.#tooLate ? 1 : HOLD_MS;
     const longestMs = touring ? HOLD_MS / tour.nodes.count : rising ? FINALITY_HOLD_MS : HOLD_MS;
     const timeout_ms = Math.ceil(rising ? longestMs : Math.min(graceMs || holdMs, longestMs));
-    const about = { id: this.id, last_slot: this.#sent?.last_slot, cursor: this.#shown?.cursor };
     const began = performance.now();
-    const answer = await tour.call<Payment>(
-      link,
-      "kestrel_payment",
-      {
-        ...about,
-        wait,
-        timeout_ms,
-        while_stale,
-        proof: proof && !this.wallet?.unproven,
-        ignore_parents: link.network.genesis.parent && true,
-      },
-      timeout_ms,
-    );
+    const answer = await this.#question(link, wait, timeout_ms, graceMs > 0 || touring, proof);
     if (touring) tour.waitedMs += performance.now() - began;
     return answer;
+  }
+
+  #question(link: Link, wait: Level, timeout_ms: number, whileStale: boolean, proof = true): Promise<Payment> {
+    const question = {
+      ...{ id: this.id, last_slot: this.#sent?.last_slot, cursor: this.#shown?.cursor, wait, timeout_ms },
+      while_stale: whileStale || undefined,
+      proof: proof && !this.wallet?.unproven,
+      ignore_parents: link.network.genesis.parent && true,
+    };
+    return this.tour.call<Payment>(link, "kestrel_payment", question, timeout_ms);
   }
 
   async #send(link: Link, { key, purchase, hedge }: Wallet): Promise<void> {
@@ -320,10 +373,9 @@ export class Pursuit {
       // If the first node lost the race, the last lane has probably failed with it. A second send through
       // the winner's own lane then saves the wait for a hedge, unless it would cost a prompt.
       const doubts = link.node > 0 && ahead.lane !== link.lane && hedge && !Array.isArray(key) && !mayPrompt(key);
-      if (!doubts)
-        return this.#awaitAcceptance(link, ahead.lane, purchase, () => abortable(sentAhead, this.tour.signal));
+      if (!doubts) return this.#awaitAcceptance(link, ahead.lane, () => abortable(sentAhead, this.tour.signal));
     }
-    const room = this.tour.takeTurn() ? backlog.room(performance.now()) : "shut";
+    const room = this.tour.takeTurn() ? backlog.room(performance.now(), this.tour.failures > 0) : "shut";
     if (room !== "free") throw new NoRoom(room);
     // Any node forwards to any lane, so even a client with one URL can leave a bad lane.
     let lane = link.network.laneFrom(link.lane, Math.floor(this.#detours / this.tour.nodes.count));
@@ -341,29 +393,39 @@ export class Pursuit {
     } finally {
       backlog.reserved--; // Nothing is awaited between here and the send, so no other payment can take the place.
     }
-    if (payment)
-      await this.#awaitAcceptance(link, lane, purchase, () => this.tour.call(link, "kestrel_send", { payment }));
+    if (payment) await this.#awaitAcceptance(link, lane, () => this.tour.call(link, "kestrel_send", { payment }));
   }
 
-  async #awaitAcceptance(link: Link, lane: number, purchase: Purchase, send: () => Promise<Payment>): Promise<void> {
+  async #awaitAcceptance(link: Link, lane: number, send: () => Promise<Payment>): Promise<void> {
     this.#lane = lane;
     this.#hedger.sent();
+    const [reader, since] = [this.tour.nodes.readerBefore(link.node), performance.now() - GLANCE_LIFE_MS];
+    if (reader) this.tour.nodes.glanceAt(reader, since);
+    const { key } = this.wallet!;
     try {
-      this.#sent = (await this.#hedger.wait("acceptance", send())).acceptance;
+      const watched = Array.isArray(key) || !mayPrompt(key) ? link : undefined; // A hedge would cost a prompt.
+      this.#sent = (await this.#hedger.wait("acceptance", send(), watched)).acceptance;
       if (this.#sent) this.#hedger.accepted();
       this.#denials.weigh(this.id);
+      const glance = reader?.glance;
+      if (glance && glance.at >= since && this.#nearby.takes(glance, this.#hedger.waitedMs, performance.now()))
+        this.#askingNearby = reader;
     } catch (failure) {
       if (isDenial(failure)) this.refusedAt = (failure as RpcError).seq ?? 0;
+      if (isDenial(failure) && this.#expiredFor(0)) {
+        [this.#tooLate, this.#refusal] = [true, failure as RpcError]; // No key can pay it now. Finality will tell.
+        return;
+      }
       this.#denials.weigh(this.id, failure);
       if (isDenial(failure)) throw failure;
       if (!saysLater(failure) && !this.tour.signal?.aborted) this.tour.nodes.doubtLane(link);
       if (!(failure instanceof RpcError)) throw failure;
-      await this.#weigh(link, failure, purchase);
+      await this.#weigh(link, failure);
     }
   }
 
   /** Throws what is left of a send's refusal. None ends the pursuit, since an earlier send may have got in. */
-  async #weigh(link: Link, refusal: RpcError, { expiry }: Purchase): Promise<void> {
+  async #weigh(link: Link, refusal: RpcError): Promise<void> {
     const { nodes, signal } = this.tour;
     if (refusal.reason === "expiry_too_far") {
       // Our time may be ahead, which would spoil the next purchases too. If this fails, the next refusal asks again.
@@ -372,8 +434,7 @@ export class Pursuit {
     if (refusal.reason === "expired") {
       // Ask for the time afresh, because ours is behind if the device has slept unnoticed.
       await abortable(nodes.askTime(link), signal);
-      const now = nodes.clock.now() ?? Infinity;
-      if (expiry * 1000 - now > 1000) throw new KestrelError("the lane's clock is ahead of the chain's");
+      if ((this.#lifeMs ?? 0) > CLOCK_ERROR_MS) throw new KestrelError("the lane's clock is ahead of the chain's");
     } else if (refusal.retry !== "never") {
       throw refusal;
     } else if (refusal.stale || refusal.reason === "no_such_lane") {
@@ -406,15 +467,21 @@ export class Pursuit {
     }
     if (answer.state !== "pending" && answer.state !== "dropped") throw new StaleError();
     this.#executed = undefined;
+    if (answer.state === "pending" && this.#expiredFor(VERDICT_DUE_MS)) throw new StaleError();
     if (answer.state === "pending") return undefined;
     this.#denials.dropped();
-    throw new KestrelError("the payment was dropped");
+    throw new Dropped("the payment was dropped");
   }
 
-  /** How much longer the purchase can be sent, or zero if that is unknown. */
-  get #lifeMs(): number {
+  /** How much longer the purchase can be sent, if the chain's time is known. */
+  get #lifeMs(): number | undefined {
     const now = this.tour.nodes.clock.now();
-    return this.wallet && now !== undefined ? this.wallet.purchase.expiry * 1000 - now : 0;
+    return now === undefined ? undefined : expiryOf({ id: this.id }) * 1000 - now;
+  }
+
+  /** Whether the purchase's time is known to have been up for so long. */
+  #expiredFor(ms: number): boolean {
+    return (this.#lifeMs ?? Infinity) <= -ms;
   }
 
   /** How much longer the pursuit stays at a stale node, to wait for the receipt of an accepted send. */
@@ -446,21 +513,25 @@ export class Pursuit {
     try {
       if (isDenial(failure)) {
         this.tour.node = (node + 1) % this.tour.nodes.count; // This one may have passed the payment on.
-        return void (await sleep(DENIAL_PAUSE_MS, this.tour.signal));
+        return void (await sleep(this.#denials.pauseMs, this.tour.signal));
       }
+      // Sending is of no use after the expiry. Only the nodes can say what became of the purchase, since an earlier call may have sent it.
       if (failure instanceof NoRoom) {
-        // Room is of no use after the expiry. Only the nodes can say what became of the purchase, since an earlier call may have sent it.
-        this.#tooLate = this.#lifeMs < 0;
+        this.#tooLate = this.#expiredFor(0);
         return void (await this.tour.findRoom(failure.room));
       }
-      if (!(failure instanceof Hedged)) await this.tour.recover(failure, this.#lifeMs);
+      this.#tooLate ||= this.#expiredFor(CLOCK_ERROR_MS);
+      const othersLeft = this.wallet && this.#tooLate && this.tour.failures + 1 < this.tour.nodes.count;
+      if (othersLeft && saysNever(failure) && failure.reason !== "no_method")
+        failure = new KestrelError(`the node does not tell: ${failure.message}`); // Another may.
+      if (!(failure instanceof Hedged)) await this.tour.recover(failure, this.wallet && this.#lifeMs);
     } catch (cause) {
       throw new UndecidedError(this.id, cause, this.#refusal);
     }
     if (!saysLater(failure)) this.#hedger.resent = true;
     // A node that puts off a question says nothing against a send that was accepted.
     if (!saysLater(failure) || (this.tour.node !== node && !this.#sent)) {
-      this.#sent = undefined;
+      this.#sent = this.#askingNearby = undefined;
       this.#leftLane = this.#lane;
       this.#detours++;
     }

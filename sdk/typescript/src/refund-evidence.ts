@@ -1,4 +1,4 @@
-// What a refund shows the ledger: see "Refunds" in docs/version-5.md.
+// What a refund shows the ledger: see "Refunds" in docs/protocol.md.
 
 import { utf8ToBytes } from "@noble/hashes/utils.js";
 import type { Execution, Hex, Purchase, ReceiptProof } from "./api.js";

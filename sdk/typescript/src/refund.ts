@@ -30,6 +30,12 @@ import { safeToPayAfresh, verdictOn } from "./verdict.js";
 import { sleep } from "./wait.js";
 
 /**
+ * How often an attempt that the ledger found out of date is made again on the same tally, before the index is blamed.
+ * The tally may have been early, and not old: a revocation can put the refund that it builds on after the attempt.
+ */
+const MOST_RESENT = 2;
+
+/**
  * Gives back an `amount` of a payment, or with `all: true` all that has not been refunded yet.
  *
  * The `payment` is its id, or the hash of an Ethereum transaction.
@@ -58,6 +64,7 @@ export class Refunder {
   #proven: ProvenReceipt | "pruned" | undefined;
   /** The book and the roots of the last attempt that the ledger found out of date, and the seq at which it did. */
   #overtaken: { swap?: string; seq?: number } = {};
+  #resent = 0;
   /** What the next attempt names, or zero if that has to be read. */
   #fence = 0;
   readonly #patience: Patience;
@@ -131,10 +138,14 @@ export class Refunder {
     const plain = { ...parties, amount, reference: this.#reference, expiry, salt: randomSalt() };
     const purchase = refundOf(plain, { chain: madeIn, original: proven ?? original, path, paid }, book, this.#fence);
     const swap = purchase.details!.raw.slice(0, paid ? -72 : -8); // Without the peak and the fence.
-    if (swap !== this.#overtaken.swap) return { purchase, swap, paid };
+    if (swap !== this.#overtaken.swap) {
+      this.#resent = 0;
+      return { purchase, swap, paid };
+    }
     const { seq = 0 } = this.#overtaken;
     if (as_of.locked < seq && seq <= as_of.seq) return undefined; // The index may be on a branch that is about to be revoked.
-    throw this.#of.lacksRefunds();
+    if (++this.#resent > MOST_RESENT) throw this.#of.lacksRefunds();
+    return { purchase, swap, paid };
   }
 
   #confirmOriginal(): Promise<ProvenReceipt | "pruned"> {

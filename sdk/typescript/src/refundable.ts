@@ -73,16 +73,22 @@ export class Refundable {
 
   /** Throws if the index would lack the payment even if it had been made. */
   async #checkHeld(status: IndexStatus, since: number | undefined): Promise<void> {
+    this.#checkBegun(since);
+    this.#checkBegun(await this.checkAccountHeld(status, this.payee));
+  }
+
+  #checkBegun(since: number | undefined): void {
     if (since && (isTransferId(this.id) || since > lastSlot(this.id) * SLOT_MS - LONGEST_LIFETIME_MS)) {
       const message = `the payment may have been made before ${new Date(since).toISOString()}, where this index begins`;
       throw new IndexError({ reason: "not_held", message });
     }
-    await this.checkAccountHeld(status, this.payee);
   }
 
-  async checkAccountHeld({ limited, scope }: IndexStatus, account: Hex): Promise<void> {
+  /** Also returns since when the index holds it, which for a newcomer to a home is later than for the rest. */
+  async checkAccountHeld({ limited, scope }: IndexStatus, account: Hex): Promise<number | undefined> {
+    if (!limited && !scope.share && !scope.home && !scope.accounts?.length) return undefined;
     // It refuses an account that it does not show.
-    if (limited || scope.share || scope.accounts?.length) await this.index.history(account, { limit: 1 }, this.options);
+    return (await this.index.history(account, { limit: 1 }, this.options)).as_of.since;
   }
 
   #take(original: IndexedPayment): void {

@@ -39,6 +39,7 @@ export class StandbyLink {
     const { connection } = link;
     [connection.onEvent, connection.unsubscribed] = [undefined, subscription];
     connection.call("kestrel_unsubscribe", { subscription }, this.tour.nodes.patienceMs).catch(() => {});
+    connection.keep(this.tour.nodes.patienceMs);
     return link;
   }
 

@@ -42,7 +42,7 @@ export class Timekeeper {
   }
 
   async #look(): Promise<void> {
-    const settled = this.nodes.clock.isFresh(ROUTINE_MS) || (await this.#refresh());
+    const settled = this.nodes.clock.isFresh(ROUTINE_MS) || (await this.#refresh(true));
     if (!this.nodes.closed) this.#schedule(settled ? LOOK_MS : RETRY_MS);
   }
 
@@ -134,15 +134,15 @@ export class Timekeeper {
   }
 
   /** Callers that come while the nodes are being asked share the answer. */
-  #refresh(): Promise<boolean> {
-    return (this.#asking ??= this.#askEachNode().finally(() => (this.#asking = undefined)));
+  #refresh(spare = false): Promise<boolean> {
+    return (this.#asking ??= this.#askEachNode(spare).finally(() => (this.#asking = undefined)));
   }
 
   /**
    * Each node has a head start over the next. This is an idle client's first call, so the
    * payment or the wait that follows is spared a node that has fallen silent.
    */
-  #askEachNode(): Promise<boolean> {
+  #askEachNode(spare: boolean): Promise<boolean> {
     const { nodes } = this;
     const first = nodes.advisor.best();
     this.#askedAt = performance.now();
@@ -151,7 +151,7 @@ export class Timekeeper {
       const askNext = async (): Promise<void> => {
         if (asked === nodes.count) return;
         const node = (first + asked++) % nodes.count;
-        const asking = nodes.link(node).then((link) => nodes.askTime(link));
+        const asking = nodes.link(node, spare).then((link) => nodes.askTime(link));
         const overdue =
           !(await settlesWithin(asking, nodes.watches[node]!.headStartMs - LAST_LOOK_MS)) &&
           !(await settlesWithin(asking, LAST_LOOK_MS));

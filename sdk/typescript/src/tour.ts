@@ -45,6 +45,8 @@ export class Tour {
   #shutOut = 0;
   /** The time of the first of the failures. */
   #failingSince = 0;
+  /** Says that one of them was a refusal of a send. The round that a pause follows may end at a dead node. */
+  #refused = false;
   /** It is one of a crowd in this client, which learns of a halt's end together. */
   #takesTurns = false;
   /** It has asked a second node at once, because one lane's "overloaded" is not enough to make a shopper wait. */
@@ -60,9 +62,9 @@ export class Tour {
     this.#poll = new Poll(nodes.count);
   }
 
-  /** Notes a success. */
+  /** Notes a success. A subscription's next outage then begins with short pauses again. */
   served(): void {
-    this.failures = 0;
+    this.failures = this.#refusals = 0;
     this.advanced();
   }
 
@@ -184,11 +186,12 @@ export class Tour {
     this.failures++;
     const refusal = failure instanceof RpcError ? failure : undefined;
     const now = performance.now();
-    if (this.failures === 1) this.#failingSince = now;
+    if (this.failures === 1) [this.#failingSince, this.#refused] = [now, false];
+    if (refusal?.refused && refusal.reason !== "pruned") this.#refused = true;
     if (refusal?.reason === "pruned" || refusal?.reason === "no_method") this.absence.unable(this.node);
     if (this.#isHopeless(refusal, now)) throw failure;
     const pause = this.#moveOn(refusal, now, lifeMs);
-    const spreads = pause > 0 && refusal?.refused && !this.#takesTurns;
+    const spreads = pause > 0 && this.#refused && !this.#takesTurns;
     await this.#pause(spreads ? Math.max(pause, this.#outagePause(now, lifeMs)) : pause);
   }
 
@@ -209,7 +212,7 @@ export class Tour {
       pause = this.#findOpenLane(now);
     } else {
       // It visits every node in turn, so that none can hide a receipt.
-      if (refusal?.reason !== "pruned") advisor.suspect(this.node, now);
+      if (refusal?.reason !== "pruned" && refusal?.reason !== "screened") advisor.suspect(this.node, now);
       this.node = (this.node + 1) % count;
     }
     if (this.failures % count === 0) {

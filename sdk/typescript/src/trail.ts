@@ -1,7 +1,13 @@
 import type { NodeEvent, Position, Receipt } from "./api.js";
-import { ConnectionError } from "./errors.js";
+import { ConnectionError, ResetError } from "./errors.js";
 
 const NOWHERE: Position = { seq: 0, block: 0, part: 0, hash: `0x${"00".repeat(32)}` };
+
+/** The events that have a place in the sequence. */
+const KINDS = ["partial", "heartbeat", "locked", "final", "revoked", "reset"];
+
+/** How long one node may contradict the trail, while no other carries it on. */
+const DISPUTE_PATIENCE_MS = 10_000;
 
 /** What a follower has yielded. It checks each event against that. */
 export class Trail {
@@ -12,8 +18,17 @@ export class Trail {
   /** The seq up to which nothing may be revoked, and the receipts after it. */
   #locked = 0;
   #unlocked: Receipt[] = [];
-  /** The nodes whose events have not fitted the head. Two outweigh the one that gave it. */
-  readonly #dissenters = new Set<string>();
+  /** The seqs of the latest such events, which come again after a return to the checkpoint. */
+  #told = { locked: -1, final: -1 };
+  /** The latest event that stated the head. A lock does not, so its cursor may hide that an event was left out before it. */
+  #checkpoint: { head?: Position; cursor?: string } = {};
+  /** Set if a node has broken the sequence since the checkpoint last moved. The dissenters have broken it from there too. */
+  #dispute: { since: number; dissenters: Set<string> } | undefined;
+
+  /** Where to go on after a break. */
+  get checkpoint(): string | undefined {
+    return this.#checkpoint.cursor;
+  }
 
   get head(): Position {
     return this.#head ?? NOWHERE;
@@ -24,27 +39,60 @@ export class Trail {
     return Math.max(this.head.seq, this.#locked);
   }
 
-  /** Returns the event with what only the trail knows added, or throws if it cannot come next. */
-  extend(event: NodeEvent, node: string): NodeEvent {
-    const { seq } = event.position;
-    const skipped = event.skipped ?? 0;
-    if (!this.#allows(event.type, seq, this.#head && this.#head.seq + skipped)) {
-      const broken = new ConnectionError(`the node broke the sequence: ${event.type} ${seq} after ${this.head.seq}`);
-      if (this.#dissenters.add(node).size > 1) this.#head = undefined;
+  /**
+   * Returns the event that follows a cursor with what only the trail knows added, or nothing if it is to be passed over.
+   * It throws if the event cannot come next: a ResetError, once the nodes outweigh the trail.
+   */
+  extend(event: NodeEvent, node: string, after: string): NodeEvent | undefined {
+    const { type, position, skipped = 0 } = event;
+    const isLock = type === "locked" || type === "final";
+    const fits = this.#allows(type, position.seq, this.#head && this.#head.seq + skipped);
+    if (!fits && (!KINDS.includes(type) || !this.#isOutweighedBy(node))) {
+      const broken = new ConnectionError(`the node broke the sequence: ${type} ${position.seq} after ${this.head.seq}`);
+      this.#head = this.#checkpoint.head;
       throw broken;
     }
-    this.#dissenters.clear();
+    // A lock does not say where the gap ends, but a later event will.
+    if (!fits && !isLock) {
+      const incomplete = this.#locked < this.#since || position.seq <= this.#locked;
+      throw new ResetError(
+        { type: "reset", position, cursor: this.checkpoint ?? after, receipts: this.#unlocked, incomplete },
+        "the nodes do not carry on from what one of them has told, so events may be missing or come again",
+      );
+    }
     if (skipped > 0 && this.#head) this.#head = { ...NOWHERE, seq: this.#head.seq + skipped };
+    if (isLock) return fits && this.#lock(type, position.seq) ? event : undefined;
+    event = this.#move(event);
+    if (this.#head?.seq !== this.#checkpoint.head?.seq) this.#dispute = undefined;
+    this.#checkpoint = { head: this.#head, cursor: event.cursor };
+    return event;
+  }
+
+  /** Notes a break. The first may be the fault of a lock's cursor. After that it takes two nodes, or one and patience. */
+  #isOutweighedBy(node: string): boolean {
+    const [dispute, now] = [this.#dispute, performance.now()];
+    this.#dispute ??= { since: now, dissenters: new Set() };
+    return !!dispute && (dispute.dissenters.add(node).size > 1 || now - dispute.since >= DISPUTE_PATIENCE_MS);
+  }
+
+  /** Returns whether that is news. */
+  #lock(type: "locked" | "final", seq: number): boolean {
+    if (seq <= this.#told[type]) return false;
+    this.#told[type] = seq;
+    this.#locked = Math.max(this.#locked, seq);
+    this.#unlocked = this.#unlocked.filter((r) => r.seq > seq);
+    return true;
+  }
+
+  /** Takes an event that states the head. */
+  #move(event: NodeEvent): NodeEvent {
+    const { seq } = event.position;
     switch (event.type) {
       case "partial":
-        this.#since = Math.min(this.#since, seq - 1 - skipped);
+        this.#since = Math.min(this.#since, seq - 1 - (event.skipped ?? 0));
         this.#head = event.position;
         this.#unlocked = this.#unlocked.concat(event.receipts ?? []);
-        return event;
-      case "locked":
-      case "final":
-        this.#locked = Math.max(this.#locked, seq);
-        this.#unlocked = this.#unlocked.filter((r) => r.seq > seq);
+        this.#told = { locked: Math.min(this.#told.locked, seq - 1), final: Math.min(this.#told.final, seq - 1) };
         return event;
       case "revoked":
         return this.#revoke(event);

@@ -1,16 +1,31 @@
 // Waits that a signal can end, and that leave no timer or listener behind.
 
+/** The waits on each signal. They share one listener, since Node warns of a leak at the eleventh. */
+const waits = new WeakMap<AbortSignal, Set<() => void>>();
+
+function abortWaits(this: AbortSignal): void {
+  for (const abort of [...waits.get(this)!]) abort();
+}
+
+/** Calls `abort` once the signal has aborted, unless the function that it returns is called first. */
+export function onAbort(signal: AbortSignal | undefined, abort: () => void): () => void {
+  if (signal?.aborted) abort();
+  if (!signal || signal.aborted) return () => {};
+  const all = waits.get(signal) ?? new Set();
+  waits.set(signal, all);
+  if (all.add(abort).size === 1) signal.addEventListener("abort", abortWaits);
+  return () => void (all.delete(abort) && all.size === 0 && signal.removeEventListener("abort", abortWaits));
+}
+
 /** Settles as the promise does, unless the signal aborts first. */
 export async function abortable<T>(promise: Promise<T>, signal: AbortSignal | undefined): Promise<T> {
   if (!signal) return promise;
-  let abort = () => {};
-  const aborted = new Promise<never>((_, reject) => (abort = () => reject(signal.reason)));
-  if (signal.aborted) abort();
-  signal.addEventListener("abort", abort);
+  let leave = () => {};
+  const aborted = new Promise<never>((_, reject) => (leave = onAbort(signal, () => reject(signal.reason))));
   try {
     return await Promise.race([aborted, promise]);
   } finally {
-    signal.removeEventListener("abort", abort);
+    leave();
   }
 }
 
@@ -38,13 +53,11 @@ export async function within<T>(
   inner: AbortController,
   work: () => Promise<T>,
 ): Promise<T> {
-  const abort = () => inner.abort(signal?.reason);
-  if (signal?.aborted) abort();
-  signal?.addEventListener("abort", abort);
+  const leave = onAbort(signal, () => inner.abort(signal?.reason));
   try {
     return await work();
   } finally {
-    signal?.removeEventListener("abort", abort);
+    leave();
   }
 }
 

@@ -21,7 +21,7 @@ interface Watched {
   advisor: Advisor;
   sales: OpenSales;
   watches: readonly Watch[];
-  statusOf(node: number): Promise<Status>;
+  statusOf(node: number, spare: boolean): Promise<Status>;
 }
 
 /** Runs one node's Watchdog for all the waits at that node, while there are any. */
@@ -77,7 +77,7 @@ export class Watch {
   }
 
   async #ask(node: number): Promise<void> {
-    const { as_of } = await this.nodes.statusOf(node);
+    const { as_of } = await this.nodes.statusOf(node, true);
     if (node === this.node || !this.#dog.prefers(as_of)) return;
     this.#dog.resume();
     this.nodes.advisor.unanswered(this.node, performance.now());

@@ -8,7 +8,7 @@ import { DecodedAct } from "../src/act.js";
 import { Connection } from "../src/connection.js";
 import { LATEST_PROTOCOL } from "../src/network.js";
 import { alterations } from "./alterations.js";
-import { Devnet } from "./devnet.js";
+import { Devnet, currentAnswer } from "./devnet.js";
 import { type Script, refusal, serve } from "./scripted.js";
 
 /** Yields each error that the library tells apart, and every alteration of one. */
@@ -85,7 +85,7 @@ test("no altered member of an answer is believed", { timeout: 1_200_000 }, async
   /** An answer's name is that of its method, unless the method has several. */
   const truth: Record<string, any> = {};
   const keep = async (method: string, params = {}, name = method) =>
-    (truth[name] = await node.call<any>(`kestrel_${method}`, params, 30_000));
+    (truth[name] = await currentAnswer(node, `kestrel_${method}`, params));
   const [final, read] = [
     { wait: "final", proof: true },
     { level: "final", proof: true, not_before: seal!.seal.header.seq },

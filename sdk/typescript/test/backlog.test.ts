@@ -39,6 +39,14 @@ test("a thin link stays full, but its queue stays short", () => {
   assert.ok(sent > 9000 && longestWait < 600, `${sent} sends, which waited up to ${longestWait} ms`);
 });
 
+test("a slow connection has room for a first send when it has none for a repeat", () => {
+  const backlog = new Backlog();
+  for (let i = 0; i < 1000; i++) backlog.sent(0);
+  backlog.answered(0, 1);
+  backlog.answered(599, 400);
+  assert.deepEqual([backlog.room(400), backlog.room(400, true)], ["free", "backed up"]);
+});
+
 test("a burst waits for answers, and leaves only if none come", () => {
   const backlog = new Backlog();
   for (let i = 0; i < 512; i++) backlog.sent(0);

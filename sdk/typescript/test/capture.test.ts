@@ -188,6 +188,27 @@ test("an index that fails does not second a closure", async () => {
   assert.equal((await capture(script, { all: true }, "final", index)).amount, "100");
 });
 
+test("a capture that an earlier call makes during the probe is not called a no", async () => {
+  const earlier = await capture({ hold: async () => untouched, wait: async () => ({}) }, { amount: 40n });
+  const again = (indexCatchesUp: boolean) => {
+    let seq = 0;
+    const script = {
+      ...closed,
+      ...declining("hold_closed"),
+      noteFinal: () => seq++,
+      finalSeq: () => seq,
+      confirm: async () => earlier,
+    };
+    const hold = async (_: sdk.Hex, { not_before }: { not_before: number }) => {
+      const has = not_before > 0 && indexCatchesUp;
+      return { payment: { ...untouched, hold: { state: has ? "captured" : "open" } }, steps: has ? [earlier] : [] };
+    };
+    return capture(script, { amount: 40n }, "final", { hold });
+  };
+  assert.deepEqual(await again(true), earlier);
+  await assert.rejects(again(false), (error) => error instanceof sdk.HoldClosedError && !error.status);
+});
+
 test("a client's only node cannot misstate a hold", async () => {
   const said = (lie: object, protocol = 4) => ({
     network: { ...network, committee: { protocol } },

@@ -76,7 +76,7 @@ test("a till sends the commands of the vectors, and makes their payments", async
       reason: "offline",
     });
     const tap = await signTap(replaying(sign), cards.public_key, terms, stamp, sdk.Key.fromSeed(cards.send_key.seed));
-    assert.deepEqual({ ...tap, purchase: 0 }, { ...saved, purchase: 0 });
+    assert.deepEqual(JSON.parse(JSON.stringify(tap)), saved);
     for (const read of [saved, JSON.parse(JSON.stringify(tap))]) {
       assert.equal(await sdk.signPaymentAsync(read.purchase, sdk.tapSigner(read), 2, 7n), payment.encoded);
       assert.throws(() => sdk.tapSigner({ ...read, purchase: { ...read.purchase, amount: "9" } }), sdk.AlteredError);
@@ -137,6 +137,30 @@ test("a till finishes a saved tap after a restart, past a frozen validator", { t
   assert.deepEqual([...store.keys()], ["0x01"]);
 });
 
+test(
+  "a restarted till makes a new attempt after a decline, and later forgets that",
+  { timeout: 120_000 },
+  async (t) => {
+    const [client, store, key] = [await connect(t), new Map<sdk.Hex, string>(), devnet.key(0)];
+    const payee = devnet.key(1).address;
+    const request = client.newRequest({ payee, amount: 2_000_000n, lifetimeMs: 55_000 });
+    const tapAfterRestart = async () => {
+      const { till, settled } = await openTill(t, await connect(t), store);
+      await till.take(card, request);
+      return settled().finally(() => till.close());
+    };
+    const declined = await tapAfterRestart();
+    assert.ok(declined.error instanceof sdk.DeclinedError);
+
+    const long = { ...client.prepare({ payer: account, payee, amount: 1n }), expiry: request.expiry - 120 };
+    const old = await signTap(card, cards.public_key, long, declined.tap!.stamp);
+    store.set(sdk.purchaseId(long), JSON.stringify({ ...old, declined: true }));
+    await client.pay(key, client.prepare({ payer: key.address, payee: account, amount: 2_000_000n }));
+    assert.equal((await tapAfterRestart()).error, undefined);
+    assert.deepEqual([...store.keys()], [declined.id]);
+  },
+);
+
 test("a denied tap is never sent again, and one under another id not at all", { timeout: 120_000 }, async (t) => {
   const [client, store] = [await connect(t), new Map<sdk.Hex, string>()];
   const tap = await client.readCard(card, sell(client));
@@ -144,6 +168,7 @@ test("a denied tap is never sent again, and one under another id not at all", { 
   let sends = 0;
   const denying = {
     readCard: async () => tap,
+    recallDecline() {},
     track: () => {
       sends++;
       throw denial;
@@ -152,7 +177,7 @@ test("a denied tap is never sent again, and one under another id not at all", { 
   };
   const errors: unknown[] = [];
   const run = async (events: number) => {
-    const till = await sdk.CardTill.open(denying, store, ({ error }) => errors.push(error));
+    const till = await sdk.CardTill.open(denying, store, ({ error, resumed }) => resumed || errors.push(error));
     while (errors.length < events) await sleep(1);
     await till.close();
   };
@@ -165,6 +190,27 @@ test("a denied tap is never sent again, and one under another id not at all", { 
   store.set("0x01", JSON.stringify(tap));
   await run(4);
   assert.ok(sends === 1 && errors[3] instanceof sdk.UndecidedError);
+});
+
+test("a restarted till first takes back an earlier provisional receipt", { timeout: 120_000 }, async (t) => {
+  const [client, store] = [await connect(t), new Map<sdk.Hex, string>()];
+  const tap = await client.readCard(card, sell(client));
+  const provisional = { level: "provisional" } as sdk.Progress;
+  const showing = {
+    readCard: async () => tap,
+    recallDecline() {},
+    async *track() {
+      yield provisional;
+    },
+    wait: () => assert.fail(),
+  };
+  const heard: unknown[] = [];
+  const open = () => sdk.CardTill.open(showing, store, ({ resumed, step }) => heard.push(resumed ? "resumed" : step));
+  const till = await open();
+  await till.take(card, sell(client));
+  await till.close();
+  await (await open()).close();
+  assert.deepEqual(heard, [provisional, "resumed", provisional]);
 });
 
 test("every tap that is revoked is paid again", { timeout: 180_000 }, async (t) => {

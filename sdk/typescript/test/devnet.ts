@@ -12,7 +12,8 @@ import { RLP } from "@ethereumjs/rlp";
 import { secp256k1 } from "@noble/curves/secp256k1.js";
 import { keccak_256 } from "@noble/hashes/sha3.js";
 import { fromHex, toBigInt, toHex } from "../src/bytes.js";
-import { EthereumSigner, type Hex, Key } from "../src/index.js";
+import type { Connection } from "../src/connection.js";
+import { EthereumSigner, type Hex, Key, RpcError, StaleError } from "../src/index.js";
 import { repository } from "./vectors.js";
 
 /** A child process, and what it prints. */
@@ -36,6 +37,20 @@ export class Program {
   async stop(signal: NodeJS.Signals): Promise<void> {
     this.process.kill(signal);
     await this.#ended;
+  }
+}
+
+/** Returns an answer that a script can play back. One from just after a pause of the machine would stay stale for ever. */
+export async function currentAnswer(node: Connection, method: string, params: object = {}): Promise<any> {
+  for (let tries = 1; ; tries++, await sleep(100)) {
+    try {
+      const answer = await node.call<any>(method, params, 30_000);
+      if (!answer.as_of?.stale) return answer;
+      throw new StaleError();
+    } catch (failure) {
+      const passes = failure instanceof StaleError || (failure instanceof RpcError && failure.retry !== "never");
+      if (!passes || tries === 300) throw failure;
+    }
   }
 }
 

@@ -1,11 +1,12 @@
 import assert from "node:assert/strict";
-import { describe, test } from "node:test";
+import { getEventListeners } from "node:events";
+import { type TestContext, describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Connection } from "../src/connection.js";
 import { type ChainEvent, Client, ConflictError, ResetError, RpcError, followEpochs } from "../src/index.js";
 import { Lookout } from "../src/lookout.js";
 import { LATEST_PROTOCOL } from "../src/network.js";
-import { type Script, as_of, connect, finalBlock, refusal, setClockAhead } from "./scripted.js";
+import { type Script, as_of, connect, finalBlock, play, refusal, setClockAhead } from "./scripted.js";
 import { payer, vectors } from "./vectors.js";
 import { Virtual } from "./virtual.js";
 
@@ -124,6 +125,17 @@ test("a backlog that begins with a lock is stale", async (t) => {
     },
   });
   await expect(client.follow({ cursor: "partial 1" }), "locked 1 stale, partial 2 stale");
+});
+
+test("a halt ages only the partial blocks before it", async (t) => {
+  const client = await connect(t, {
+    kestrel_subscribe: ({ cursor }, node) => {
+      node.notify({ ...event("partial 2"), position: { seq: 2, part: 5 }, slot: 20 });
+      node.notify({ ...event("partial 3"), position: { seq: 3, part: 1 }, slot: 27 });
+      return { cursor, slot: 27, as_of: { ...as_of, seq: 4, part: 2 } };
+    },
+  });
+  await expect(client.follow({ cursor: "partial 1" }), "partial 2 stale, partial 3");
 });
 
 test("a slow loop loses nothing", async (t) => {
@@ -342,6 +354,134 @@ test("follow goes to its spare standby when its node fails and the next is silen
   assert.deepEqual(spare, [[false], [], [true, true]]);
 });
 
+/** Starts a node of a chain that makes a partial block every 100 ms. It notes the calls of each connection, and whether that is spare. */
+function liveNode(
+  clock: Virtual,
+  state: () => "well" | "dead" | "frozen",
+  busy?: () => boolean | object,
+  connections: string[][] = [],
+): string {
+  const head = () => Math.floor(clock.now / 100) + 1;
+  return clock.listen((socket, { headers }) => {
+    const send = (message: object) => socket.send(JSON.stringify(message));
+    const calls = headers["sec-websocket-protocol"]!.includes("kestrel.spare") ? ["spare"] : [];
+    connections.push(calls);
+    let subscription = 0;
+    const stream = (own: number, seq: number): void => {
+      if (own !== subscription || socket.readyState !== socket.OPEN || state() === "frozen") return;
+      if (state() === "dead") return socket.terminate();
+      for (; seq <= head(); seq++) send({ params: { subscription, event: event(`partial ${seq}`) } });
+      clock.after(20, () => stream(own, seq));
+    };
+    socket.on("message", (text) => {
+      const { id, method, params } = JSON.parse(`${text}`);
+      const result = { lane: 0, slot: 1, as_of: { ...as_of, seq: head() }, subscription: id, cursor: "partial 0" };
+      if (state() === "dead") return socket.terminate();
+      if (state() === "frozen") return;
+      calls.push(method === "kestrel_spare" ? (params.spare ? "offer" : "keep") : method.replace("kestrel_", ""));
+      send({ id, result: method === "kestrel_network" ? vectors.genesis : result });
+      if (method === "kestrel_subscribe")
+        stream((subscription = id), params.cursor ? Number(params.cursor.split(" ")[1]) + 1 : head());
+    });
+  }, busy);
+}
+
+/** Follows until a time, and returns when the first current event came after each of the moments. */
+async function firstEventsAfter(clock: Virtual, urls: string[], moments: number[], signal?: AbortSignal) {
+  const follow = async () => {
+    const [client, waits] = [await Client.connect({ urls, token: "shop" }), [] as number[]];
+    for await (const { stale } of client.follow({ cursor: "partial 0" }, { signal })) {
+      if (!stale && clock.now >= moments[waits.length]!) waits.push(Math.round(clock.now - moments[waits.length]!));
+      if (waits.length === moments.length) break;
+    }
+    client.close();
+    return waits;
+  };
+  return clock.until(follow());
+}
+
+test("follow is soon back at its node after a restart, while others hold its token's places at the second", async (t) => {
+  const clock = new Virtual(t);
+  const error = { code: 3002, message: "scripted", data: { reason: "too_many_connections", retry: "elsewhere" } };
+  const urls = [
+    liveNode(clock, () => (clock.now % 10_000 > 5000 ? "dead" : "well")),
+    liveNode(
+      clock,
+      () => "well",
+      () => ({ jsonrpc: "2.0", id: null, error }),
+    ),
+  ];
+  const waits = await firstEventsAfter(clock, urls, [10_000, 20_000, 30_000, 40_000]);
+  assert.ok(Math.max(...waits) < 700, `it waited ${waits} ms`);
+});
+
+test("the refusals of past outages do not lengthen a follower's pauses", async (t) => {
+  const clock = new Virtual(t);
+  const out = () => clock.now % 5000 > 4800;
+  const url = liveNode(clock, () => (out() ? "dead" : "well"), out);
+  const waits = await firstEventsAfter(clock, [url], [5000, 10_000, 15_000, 20_000]);
+  assert.ok(Math.max(...waits) < 1500, `it waited ${waits} ms`);
+});
+
+test("a follower that moves to its standby keeps that connection, and needs no other there", async (t) => {
+  const [clock, connections] = [new Virtual(t), [] as string[][]];
+  const urls = [
+    liveNode(clock, () => (clock.now > 3000 ? "dead" : "well")),
+    liveNode(clock, () => "well", undefined, connections),
+  ];
+  await firstEventsAfter(clock, urls, [70_000]);
+  const needed = connections.filter((calls) => calls[0] !== "spare" || calls.includes("keep"));
+  assert.deepEqual(needed, [["spare", "network", "status", "subscribe", "unsubscribe", "keep", "subscribe"]]);
+});
+
+test("a follower offers the place of its first connection, until a call needs that", async (t) => {
+  const [clock, connections] = [new Virtual(t), [] as string[][]];
+  const run = async () => {
+    const client = await Client.connect({
+      urls: [liveNode(clock, () => "well", undefined, connections)],
+      token: "shop",
+    });
+    for (let times = 0; times < 2; times++) {
+      for await (const _ of client.follow({ cursor: "partial 0" })) break;
+      await client.status();
+    }
+    client.close();
+  };
+  await clock.until(run());
+  assert.deepEqual(
+    connections[0]!.filter((call) => call === "offer" || call === "keep"),
+    ["offer", "keep"],
+  );
+});
+
+test("a follower with just one place at a node verifies locks on that", async (t) => {
+  const [clock, connections] = [new Virtual(t), [] as string[][]];
+  const urls = [
+    liveNode(clock, () => (clock.now > 3000 ? "dead" : "well")),
+    liveNode(
+      clock,
+      () => "well",
+      () => connections.length > 0,
+      connections,
+    ),
+  ];
+  await firstEventsAfter(clock, urls, [70_000]);
+  assert.deepEqual(
+    connections.map((calls) => calls.includes("block")),
+    [true],
+  );
+});
+
+test("a follower among frozen nodes puts one listener on its signal, and leaves none", async (t) => {
+  const [clock, { signal }] = [new Virtual(t), new AbortController()];
+  const urls = [0, 1, 2, 3].map(() => liveNode(clock, () => (clock.now % 8000 > 4000 ? "frozen" : "well")));
+  let most = 0;
+  const count = () => ((most = Math.max(most, getEventListeners(signal, "abort").length)), clock.after(10, count));
+  count();
+  await firstEventsAfter(clock, urls, [16_000], signal);
+  assert.deepEqual([most, getEventListeners(signal, "abort").length], [1, 0]);
+});
+
 test("the cursor of a first stale heartbeat keeps the start", async (t) => {
   const cutOff = (await connect(t, { kestrel_subscribe: (_, node) => void node.hangUp() })).follow({ from_seq: 7 });
   const { cursor } = (await cutOff.next()).value!;
@@ -369,12 +509,71 @@ test("a stream that falls behind is marked stale", async (t) => {
   }
 });
 
-test("one node's false position does not shut the others out", async (t) => {
-  const honest = feed({ "partial 900": "partial 6, partial 7" });
-  const client = await connect(t, feed({ start: "partial 900, partial 6" }), honest, honest);
-  for await (const { position } of client.follow({}, { signal: AbortSignal.timeout(20_000) }))
-    if (position.seq === 7) break;
-});
+/** Follows scripted nodes on a virtual clock, also past resets, and returns the first events that are no heartbeats. */
+function transcript(t: TestContext, count: number, scripts: Script[]): Promise<string> {
+  const clock = new Virtual(t);
+  const urls = scripts.map((script, lane) => clock.listen(play(lane, script)));
+  const follow = async () => {
+    const [client, told] = [await Client.connect({ urls }), [] as string[]];
+    const goOn = () => told.length < count && clock.now < 60_000;
+    const stop = new AbortController();
+    clock.after(60_000, () => stop.abort());
+    for (let cursor: string | undefined; goOn();) {
+      try {
+        for await (const { type, position, receipts = [] } of client.follow({ cursor }, { signal: stop.signal })) {
+          if (type !== "heartbeat") told.push([type, position.seq, ...receipts.map((r) => r.reference)].join(" "));
+          if (!goOn()) break;
+        }
+      } catch (gap) {
+        if (!(gap instanceof ResetError)) break;
+        told.push(["reset", gap.position.seq, ...gap.inDoubt.map((r) => r.reference)].join(" "));
+        cursor = gap.cursor;
+      }
+    }
+    client.close();
+    return told.join(", ");
+  };
+  return clock.until(follow());
+}
+
+/** In each, the first node lies once, and every node is honest about every cursor. */
+const lies: Record<string, [feeds: Record<string, string>, told: string]> = {
+  "omits a partial block before a lock": [
+    { start: "partial 1 a, locked 1, partial 3", "locked 1": "partial 3", "partial 1 a": "locked 1, partial 2 b" },
+    "partial 1 a, locked 1, partial 2 b",
+  ],
+  "omits a revocation before a lock": [
+    {
+      start: "partial 1, partial 2 a, locked 1, partial 2 b",
+      "locked 1": "partial 2 b",
+      "partial 2 a": "locked 1, revoked 1 incomplete, partial 2 b",
+    },
+    "partial 1, partial 2 a, locked 1, revoked 1 a, partial 2 b",
+  ],
+  "repeats an old lock": [
+    {
+      start: "partial 1, locked 1, partial 2 a, locked 1, hang up",
+      "locked 1": "partial 2 a",
+      "partial 2 a": "partial 3",
+    },
+    "partial 1, locked 1, partial 2 a, partial 3",
+  ],
+  "gives a false position": [
+    { start: "partial 900 a, partial 6", "partial 900 a": "partial 6, partial 7" },
+    "partial 900 a, reset 6 a, partial 6, partial 7",
+  ],
+  "gives a partial block a later cursor": [
+    { start: "partial 1 a, hang up", "partial 1 a": "locked 2, partial 4 b" },
+    "partial 1 a, reset 4 a, locked 2, partial 4 b",
+  ],
+};
+for (const [lie, [feeds, told]] of Object.entries(lies)) {
+  for (const nodes of [1, 3]) {
+    test(`follow neither hangs nor hides a break if the first of ${nodes} ${lie}`, async (t) => {
+      assert.equal(await transcript(t, told.split(", ").length, Array(nodes).fill(feed(feeds))), told);
+    });
+  }
+}
 
 test("a quiet shop is current before its first sale", async (t) => {
   let seq = 1000;
@@ -391,4 +590,42 @@ test("a quiet shop is current before its first sale", async (t) => {
     assert.ok(!stale || position.seq === 0); // The follower's own warning is for a silence.
     if (position.seq > 10_000) break;
   }
+});
+
+for (const nodes of [1, 2, 5]) {
+  test(`follow says stale two seconds after all of ${nodes} nodes fall silent`, async (t) => {
+    const clock = new Virtual(t);
+    const urls = Array.from({ length: nodes }, () => liveNode(clock, () => (clock.now > 5000 ? "frozen" : "well")));
+    const follow = async () => {
+      const client = await Client.connect({ urls });
+      let last = clock.now;
+      for await (const { stale } of client.follow({ cursor: "partial 0" })) {
+        if (stale) break;
+        last = clock.now;
+      }
+      client.close();
+      return clock.now - last;
+    };
+    const silentMs = await clock.until(follow());
+    assert.ok(clock.now > 5000 && silentMs <= 2001, `it was told after ${silentMs} ms`);
+  });
+}
+
+test("a late answer to the subscription makes no old event current", async (t) => {
+  const clock = new Virtual(t);
+  const url = clock.listen(
+    play(0, {
+      kestrel_subscribe: async (_, node) => {
+        await new Promise((resolve) => setTimeout(resolve, 1400));
+        for (let seq = 1; seq <= 30; seq++) node.notify(event(`partial ${seq}`));
+        return { cursor: "partial 0", as_of: { ...as_of, seq: 30 } };
+      },
+    }),
+  );
+  const firstCurrent = async () => {
+    const client = await Client.connect({ urls: [url] });
+    for await (const { stale, position } of client.follow({ cursor: "partial 0" }))
+      if (!stale) return (client.close(), position.seq);
+  };
+  assert.equal(await clock.until(firstCurrent()), 25); // The head is 1.4 s old by then.
 });

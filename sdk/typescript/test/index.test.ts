@@ -103,6 +103,8 @@ test("history, references, refunds and totals, for a shop whose key cannot be ex
   assert.deepEqual(ofGroup.days[0]?.in, days[0]?.in);
   const { parties } = await caughtUp(() => index.settlement({ month: day(refund).slice(0, 7) }));
   assert.equal(parties[0]?.flows[0]?.out.amount, "4");
+  const span = await caughtUp(() => index.settlement({ from: new Date(first.time), to: day(refund) }));
+  assert.equal(span.parties[0]?.position, "11");
 });
 
 test("strangers cannot change whether a request is paid, and a false refund is refused", patient, async () => {
@@ -112,7 +114,7 @@ test("strangers cannot change whether a request is paid, and a false refund is r
   const [paid, unpaid] = [client.newRequest(sale), client.newRequest({ ...sale, lifetimeMs: 1 })];
   paid.salt = "0x0102030405060708"; // Without its mark, as from an older till, each payer can pay it.
   delete paid.nonce;
-  assert.equal((await index.requestStatus(paid)).state, "open");
+  assert.equal((await caughtUp(() => index.requestStatus(paid))).state, "open");
   const receipt = await client.pay(customer, client.purchaseFor(paid, customer.address));
   const second = await client.pay(stranger, client.purchaseFor(paid, stranger.address));
   const dust = () => client.prepare({ ...sale, payer: stranger.address, amount: 1n, lifetimeMs: 55_000 });
@@ -134,10 +136,10 @@ test("strangers cannot change whether a request is paid, and a false refund is r
   await indexed(refund);
   while ((await index.status()).as_of.final_time! < unpaid.expiry * 1000) await sleep(20);
 
-  const { state, payment, refunded, extra } = await index.requestStatus(paid);
+  const { state, payment, refunded, extra } = await caughtUp(() => index.requestStatus(paid));
   assert.deepEqual([extra?.length, extra?.[0]?.id], [1, second.id]);
   assert.deepEqual([state, payment?.id, refunded], ["paid", receipt.id, "0"]);
-  assert.equal((await index.requestStatus(unpaid)).state, "expired");
+  assert.equal((await caughtUp(() => index.requestStatus(unpaid))).state, "expired");
   assert.deepEqual([refund.payee, refund.amount], [stranger.address, "1"]);
   await assert.rejects(client.refund(stranger, index, { payment: refund.id, all: true }), { reason: "not_refundable" });
 
@@ -272,7 +274,7 @@ test("a webhook is created, arrives, verifies, is replayed and is deleted", pati
   t.after(() => (server.closeAllConnections(), server.close()));
   await once(server.listen(0, "127.0.0.1"), "listening");
   const [url, account] = [`http://127.0.0.1:${(server.address() as AddressInfo).port}`, sdk.Key.generate().address];
-  const { secret, ...endpoint } = await index.createWebhook({ url, account, level: "locked" });
+  const { secret, ...endpoint } = await caughtUp(() => index.createWebhook({ url, account, level: "locked" }));
   assert.deepEqual(await index.webhooks(), [endpoint]);
 
   const [[headers, body], sale] = await Promise.all([once(server, "webhook"), sell(account, 5n, "café")]);

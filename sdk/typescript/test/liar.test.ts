@@ -5,7 +5,7 @@ import { test } from "node:test";
 import * as sdk from "../src/index.js";
 import { Connection } from "../src/connection.js";
 import { alterations } from "./alterations.js";
-import { Devnet } from "./devnet.js";
+import { Devnet, currentAnswer } from "./devnet.js";
 import { serve } from "./scripted.js";
 
 /** How many answers a call gets before it is given up. That is enough for a lie and its proof, twice over. */
@@ -53,7 +53,7 @@ test("a client's only node gets no lie believed", { timeout: 300_000 }, async (t
   const node = new Connection(devnet.validators[0]!);
   t.after(() => node.close());
   await node.opened(30_000);
-  const ask = (method: string, params = {}) => node.call<any>(`kestrel_${method}`, params, 30_000);
+  const ask = (method: string, params = {}) => currentAnswer(node, `kestrel_${method}`, params);
   const subjects = [
     { id: sdk.purchaseId(paid) },
     { id: sdk.purchaseId(declined) },

@@ -58,6 +58,7 @@ test("a client refuses an option that it does not know, in every call", { timeou
     close: [],
     logIn: [],
     purchaseFor: [],
+    recallDecline: [],
     readCard: [{}, client.newRequest({ ...sale, amount: 1n }), none],
     time: [none],
     newRequest: [new Bag(sale)],

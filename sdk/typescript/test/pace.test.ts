@@ -27,3 +27,12 @@ test("a false seq counts only until the next answer", () => {
   for (let seq = 1; seq <= 10; seq++) if (pace.heard(seq, seq * 100).ask) pace.saw({ ...as_of, seq }, seq * 100);
   assert.equal(pace.heard(11, 1100).old, false);
 });
+
+test("an answer that overtakes unread events leaves those from before a halt stale", () => {
+  const pace = new Pace(99, 0);
+  pace.saw({ ...as_of, seq: 117, part: 2 }, 3300, 27);
+  pace.dated({ ...as_of, seq: 100, part: 5 }, 20);
+  assert.equal(pace.heard(100, 3300).old, true);
+  pace.dated({ ...as_of, seq: 101, part: 1 }, 24);
+  assert.equal(pace.heard(101, 3300).old, false);
+});

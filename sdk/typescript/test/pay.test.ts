@@ -10,6 +10,7 @@ import {
   connectWithoutHedging,
   finalBlock,
   inTurn,
+  play,
   refusal,
   serve,
   settled,
@@ -17,6 +18,7 @@ import {
   twice,
 } from "./scripted.js";
 import { order, network, payer, purchase, vectors } from "./vectors.js";
+import { Virtual } from "./virtual.js";
 
 const id = sdk.purchaseId(purchase(0));
 const lastSlot = 2 * purchase(0).expiry - 1;
@@ -265,7 +267,10 @@ test("a balance comes from a current node with a true proof", async (t) => {
 const soon = () => ({ signal: AbortSignal.timeout(20_000) });
 
 test("a purchase that is always refused ends as expired", async (t) => {
-  for (const kestrel_send of [refusal("overflow", "never"), refusal("cut_off", "elsewhere")]) {
+  const denial = () => {
+    throw { code: 1301, message: "scripted", data: { reason: "key_unknown", retry: "never", refused: true } };
+  };
+  for (const kestrel_send of [refusal("overflow", "never"), refusal("cut_off", "elsewhere"), denial]) {
     const client = await connect(
       t,
       ...twice({
@@ -358,6 +363,46 @@ test("a node that lags without being stale denies nothing for good", async (t) =
     kestrel_payment: () => (taken ? settled("final") : says("pending")),
   });
   await client.pay(payer, purchase(0));
+});
+
+describe("no mix of answers hides an expiry", () => {
+  const deny = () => {
+    throw { code: 1301, message: "scripted", data: { reason: "key_unknown", retry: "never", refused: true } };
+  };
+  const pruned = { kestrel_send: refusal("pruned", "elsewhere"), kestrel_payment: refusal("pruned", "elsewhere") };
+  const timeless = { kestrel_status: () => ({ lane: 0, slot: 0, as_of }) };
+  const stillPending = () => new Promise((resolve) => setTimeout(() => resolve(says("pending")), 100));
+  const mixes: Record<string, Script[]> = {
+    denied: twice({}),
+    "denied and pruned": [...twice({}), pruned],
+    "denied and dead": [{ kestrel_send: () => undefined, kestrel_payment: () => undefined }, ...twice({})],
+    "hung up on": twice({ kestrel_send: (_, node) => void node.hangUp() }),
+    "denied, without a time": twice(timeless),
+    "cut off, without a time": twice({ ...timeless, kestrel_send: refusal("cut_off", "elsewhere") }),
+    "a mix, without a time": [...twice(timeless), { ...timeless, ...pruned }],
+    forbidden: [{ kestrel_payment: refusal("forbidden", "never") }, ...twice({})],
+    "pending for ever": [{ kestrel_send: refusal("expired", "never"), kestrel_payment: stillPending }, ...twice({})],
+  };
+  for (const [name, scripts] of Object.entries(mixes)) {
+    for (const slots of [1, 20]) {
+      test(`${name}, ${slots} slots after it`, async (t) => {
+        const [clock, stop] = [new Virtual(t), new AbortController()];
+        const slot = () => lastSlot + slots + Math.floor(clock.now / 500);
+        const usual: Script = {
+          kestrel_status: () => ({ lane: 0, slot: slot(), as_of }),
+          kestrel_block: () => finalBlock(slot()),
+          kestrel_send: deny,
+          kestrel_payment: () => says("expired"),
+        };
+        const urls = scripts.map((script, lane) => clock.listen(play(lane, { ...usual, ...script })));
+        const client = await clock.until(sdk.Client.connect({ urls }));
+        clock.after(10_000, () => stop.abort());
+        const error = await clock.until(client.pay(payer, purchase(0), { signal: stop.signal }).catch((no) => no));
+        client.close();
+        assert.ok(error instanceof sdk.ExpiredError && sdk.safeToPayAfresh(error), `${error}`);
+      });
+    }
+  }
 });
 
 test("a broken record of a hold is one node's failure", async (t) => {

@@ -199,6 +199,18 @@ test("one node cannot hide paid rows from a dry run", async () => {
   await assert.rejects(dryRun({ hasPassed: async () => true }), { reason: "closed" });
 });
 
+test("a dry run states only what is proven", async () => {
+  const dryRun = async (script: object) => {
+    const [{ state, unproven }] = (await payOut(script, { dryRun: true })) as [sdk.RowResult];
+    return [state, unproven];
+  };
+  assert.deepEqual(await dryRun({}), ["unpaid", true]);
+  assert.deepEqual(await dryRun(begun), ["already_paid", undefined]);
+  assert.deepEqual(await dryRun({ ...begun, prove: pruned, agreedRows: anyRows }), ["already_paid", true]);
+  const hiding = { ...begun, rows: async () => unbegun, confirmed: async () => paidInFull };
+  await assert.rejects(payOut(hiding), { reason: "changed", message: /or the nodes hide them/ });
+});
+
 test("many earlier rows cost a proof each only if two nodes do not confirm them", async () => {
   for (const [agreedRows, want] of [
     [anyRows, 0],
@@ -245,6 +257,15 @@ test("one node cannot give an earlier row a false id", async () => {
   assert.deepEqual(await payOut({ ...unchanged, prove: refuse("expired") }), [{ state: "already_paid" }]);
 });
 
+test("one node cannot give a row the id of this run's decline", async () => {
+  const { rows } = new PayoutRun({} as any, {} as any, key, { id: "May", rows: [{ payee, amount: 5n }] }, {});
+  const value = toHex(join(u32(2e9), u32(1), u64(5), await listOf(key, rows)));
+  const hiding = { provenRecord: async () => ({ records: [{ value }] }) };
+  assert.match((await payOut(hiding))[0]!.id!, /^0x/);
+  const prove = () => Promise.reject(new sdk.DeclinedError({ reason: "already_paid" } as sdk.ProvenReceipt));
+  assert.deepEqual(await payOut({ ...hiding, prove }), [{ state: "paid" }]);
+});
+
 test("the ids of many earlier rows are not worth a proof each", async () => {
   const payout = { id: "May", rows: Array(300).fill({ payee, amount: 5n }) };
   const { rows } = new PayoutRun({} as any, {} as any, key, payout, {});
@@ -252,7 +273,9 @@ test("the ids of many earlier rows are not worth a proof each", async () => {
   const records = async () => ({ records: [{ value }] });
   const unchanged = { rows: anyRows, records, provenRecord: records };
   assert.deepEqual((await payOut(unchanged, {}, 300))[0], { state: "already_paid" });
-  assert.match((await payOut({ ...unchanged, agreedRows: anyRows }, {}, 300))[0]!.id!, /^0x/);
+  const [agreed] = await payOut({ ...unchanged, agreedRows: anyRows }, {}, 300);
+  assert.match(agreed!.id!, /^0x/);
+  assert.equal(agreed!.idUnproven, true);
 });
 
 test("a row is called declined only once an interrupted run cannot pay it", async (t) => {

@@ -34,3 +34,13 @@ test("connecting gets past a balancer's dead server", async (t) => {
   const url = `http://127.0.0.1:${(balancer.address() as net.AddressInfo).port}`;
   await assert.rejects(Client.connect({ urls: [url] }), /response: 418/);
 });
+
+test("a handshake that is refused with internal_error says to try later", async (t) => {
+  const alert = Uint8Array.of(21, 3, 3, 0, 2, 2, 80);
+  const node = net.createServer((socket) => socket.on("error", () => {}).once("data", () => socket.end(alert)));
+  await once(node.listen(0, "127.0.0.1"), "listening");
+  t.after(() => node.close());
+  const url = `https://127.0.0.1:${(node.address() as net.AddressInfo).port}`;
+  const refusal = await new Connection(url).opened(60_000).catch((error: unknown) => error);
+  assert.ok(refusal instanceof RpcError && refusal.retry === "later", `${refusal}`);
+});

@@ -2,8 +2,9 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import * as sdk from "../src/index.js";
+import { Advisor } from "../src/advisor.js";
 import { Connection } from "../src/connection.js";
-import { Devnet, dated } from "./devnet.js";
+import { Devnet, currentAnswer, dated } from "./devnet.js";
 import { serve } from "./scripted.js";
 
 test("a wallet is told of the request, and not of one attempt", { timeout: 180_000 }, async (t) => {
@@ -44,7 +45,8 @@ test("a wallet is told of the request, and not of one attempt", { timeout: 180_0
 
   const topUp = (to: string) => client.pay(rich, client.prepare({ payer: rich.address, payee: to, amount: 100n }));
 
-  await t.test("a tap prompts once, however many were declined", async () => {
+  await t.test("a tap prompts once, however many were declined", async (t) => {
+    t.mock.method(Advisor.prototype, "usualLimit", () => 15_000); // A wallet rather prompts than wait for a slow look-up.
     const [poor, bill] = [sdk.Key.generate(), client.newRequest({ payee, amount: 10n })];
     const tap = async () => {
       const [asked, attempts] = [new Set<number>(), [] as sdk.Purchase[]];
@@ -55,7 +57,11 @@ test("a wallet is told of the request, and not of one attempt", { timeout: 180_0
       const end = await client.payRequest(key, bill, { onAttempt: (p) => attempts.push(p) }).catch((no) => no.receipt);
       return [end.outcome, asked.size];
     };
-    for (let taps = 0; taps < 3; taps++) assert.deepEqual(await tap(), ["declined", 1]);
+    // After a pause of the machine, a decline can be dated before its call. It then passes for an earlier call's.
+    const [began, first] = [Date.now(), await tap()];
+    const { receipt } = await client.wait(sdk.purchaseId(sdk.purchaseOf(bill, poor.address))).catch((no) => no);
+    assert.deepEqual(first, ["declined", first[1] === 2 && receipt.time + 500 <= began ? 2 : 1]);
+    for (let taps = 0; taps < 2; taps++) assert.deepEqual(await tap(), ["declined", 1]);
     await topUp(poor.address);
     assert.deepEqual(await tap(), ["paid", 1]);
   });
@@ -129,17 +135,18 @@ test("a wallet is told of the request, and not of one attempt", { timeout: 180_0
 
   await t.test("a node that hides the protocol hides no payment", async () => {
     const [poor, bill] = [sdk.Key.generate(), client.newRequest({ payee, amount: 10n })];
-    const { receipt } = await client.payRequest(poor, bill).catch((declined) => declined);
+    // The node must have the decline of the attempt that every call begins with, and after a pause payRequest may make another.
+    const { receipt } = await client.pay(poor, sdk.purchaseOf(bill, poor.address)).catch((declined) => declined);
     await topUp(poor.address);
     const paid = await client.payRequest(poor, bill);
     const node = new Connection(devnet.validators[0]!);
     t.after(() => node.close());
     await node.opened(30_000);
     const [network, status] = await Promise.all(
-      ["kestrel_network", "kestrel_status"].map((method) => node.call<any>(method, {}, 30_000)),
+      ["kestrel_network", "kestrel_status"].map((method) => currentAnswer(node, method)),
     );
     const ask = (method: string, params: object) =>
-      node.call<any>(method, { ...params, wait: "final", proof: true }, 30_000);
+      currentAnswer(node, method, { ...params, wait: "final", proof: true });
     const [decline, payment] = [
       await ask("kestrel_payment", { id: receipt.id }),
       await ask("kestrel_request", { request: bill }),

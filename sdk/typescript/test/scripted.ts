@@ -3,7 +3,7 @@
 import { once } from "node:events";
 import type { AddressInfo } from "node:net";
 import { type TestContext, test } from "node:test";
-import { WebSocketServer } from "ws";
+import { type WebSocket, WebSocketServer } from "ws";
 import { toHex } from "../src/bytes.js";
 import { type Anchor, Client, type ErrorObject, type Header, Key, type Level, type Retry } from "../src/index.js";
 import { headerHash, proposalDigest, voteDigest } from "../src/network.js";
@@ -49,8 +49,8 @@ export function finalBlock(slot: number, of = network): { anchor: Anchor } {
   };
 }
 
-/** Starts a node with this nearest lane, and returns its URL. */
-export async function serve(t: TestContext, lane: number, script: Script): Promise<string> {
+/** Returns what a node with this nearest lane does with a connection. A method may also return a promise. */
+export function play(lane: number, script: Script): (socket: WebSocket) => void {
   let toldSlot = 0;
   const methods: Script = {
     kestrel_network: () => vectors.genesis,
@@ -58,8 +58,7 @@ export async function serve(t: TestContext, lane: number, script: Script): Promi
     kestrel_block: () => finalBlock(toldSlot),
     ...script,
   };
-  const server = new WebSocketServer({ host: "127.0.0.1", port: 0 });
-  server.on("connection", (socket) => {
+  return (socket) => {
     const send = (message: object) => socket.send(JSON.stringify(message));
     const node = {
       notify: (event: object) => setImmediate(send, { params: { event } }),
@@ -70,12 +69,19 @@ export async function serve(t: TestContext, lane: number, script: Script): Promi
       try {
         const result = methods[method]?.(params, node);
         if (method === "kestrel_status") toldSlot = (result as { slot?: number } | undefined)?.slot ?? toldSlot;
-        if (result !== undefined) send({ id, result });
+        if (result instanceof Promise) result.then((later) => send({ id, result: later }));
+        else if (result !== undefined) send({ id, result });
       } catch (error) {
         send({ id, error });
       }
     });
-  });
+  };
+}
+
+/** Starts such a node, and returns its URL. */
+export async function serve(t: TestContext, lane: number, script: Script): Promise<string> {
+  const server = new WebSocketServer({ host: "127.0.0.1", port: 0 });
+  server.on("connection", play(lane, script));
   t.after(() => server.close());
   await once(server, "listening");
   return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;

@@ -54,12 +54,19 @@ export class Virtual {
     return promise;
   }
 
-  /** Starts a WebSocket server, and returns its URL. While `busy`, its proxy asks new clients to come back in a second. */
-  listen(serve: (socket: WebSocket, request: IncomingMessage) => void, busy = () => false): string {
+  /**
+   * Starts a WebSocket server, and returns its URL. While `busy`, its proxy asks new clients to come back in a second.
+   * If that gives a body, the node itself turns them away.
+   */
+  listen(serve: (socket: WebSocket, request: IncomingMessage) => void, busy = (): boolean | object => false): string {
     const server = createServer();
     new WebSocketServer({
       server,
-      verifyClient: (_, decide) => decide(!busy(), 503, undefined, { "Retry-After": 1 }),
+      verifyClient: (_, decide) => {
+        const refusal = busy();
+        if (typeof refusal === "object") decide(false, 429, JSON.stringify(refusal));
+        else decide(!refusal, 503, undefined, { "Retry-After": 1 });
+      },
     }).on("connection", serve);
     return `http://127.0.0.1:${this.#servers.push(server)}`;
   }

@@ -6,7 +6,7 @@ import static kestrel.till.Bytes.u32;
 import java.util.Arrays;
 import java.util.List;
 
-/** Proofs that a purchase has expired without being paid or declined, by docs/version-5.md. */
+/** Proofs that a purchase has expired without being paid or declined, by docs/protocol.md. */
 final class Absence {
   private static final int FINGERPRINT = 8;
 

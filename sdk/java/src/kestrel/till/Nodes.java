@@ -7,7 +7,7 @@ import java.util.Set;
 
 /** What a till knows of its chain and its nodes, which it keeps fresh. Other threads may read only the volatile fields. */
 final class Nodes {
-  private static final long POLL = 2000, HEAD_START = 100, LEAST_SILENCE = 50, EPOCHS_TIMEOUT = 10_000;
+  private static final long POLL = 2000, HEAD_START = 100, LEAST_SILENCE = 50, EPOCHS_TIMEOUT = 10_000, CLOCK_TOLERANCE = 10_000;
 
   /** A current node's word on the chain's time, and the stamp of its locked partial block. */
   final class Sighting {
@@ -52,6 +52,8 @@ final class Nodes {
   private final boolean[] asking, learning;
   private final Set<Integer> refusers = new HashSet<>();
   private int polls;
+  /** How far the chain's time is at least ahead of the loop's, by a final block. */
+  private long provenLead = Long.MIN_VALUE;
 
   Nodes(Loop loop, int count, byte[] chain, Ed25519 ed25519) {
     this.loop = loop;
@@ -162,7 +164,26 @@ final class Nodes {
     }
     if (status.get("as_of").get("stale").flag()) return;
     if (sighting == null) advisor.expect(Math.min(roundTrip, Advisor.PATIENCE));
-    if (sighting == null || node == advisor.best(-1) || sighting.age() >= POLL) sighting = new Sighting(status);
+    if (sighting == null || node == advisor.best(-1) || sighting.age() >= POLL) weigh(node, new Sighting(status));
+  }
+
+  /** A time that is too late would stretch all that the till signs. So the node must prove one that is later than expected. */
+  private void weigh(int node, Sighting told) {
+    if (adopt(told)) return;
+    loop.call(node, "kestrel_block", Json.object(), 2 * Advisor.PATIENCE, checked((block, failure) -> {
+      if (failure != null) return;
+      List<Header> headers = Network.headers(block.get("anchor"));
+      if (network.verifyAnchor(headers, block.get("anchor").get("certificate")) != Level.FINAL) return;
+      provenLead = Math.max(provenLead, 500 * headers.get(0).slot - loop.now());
+      if (sighting == null || sighting.at <= told.at) adopt(told);
+    }));
+  }
+
+  private boolean adopt(Sighting told) {
+    long least = told.chainMillis() - CLOCK_TOLERANCE;
+    boolean expected = least < loop.wallClock() || least - loop.now() < provenLead;
+    if (expected) sighting = told;
+    return expected;
   }
 
   void noteSlowness(int node, Json answer) {

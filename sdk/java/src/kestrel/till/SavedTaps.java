@@ -1,6 +1,7 @@
 package kestrel.till;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -9,6 +10,8 @@ final class SavedTaps {
   private final TapStore store;
   /** Those that were taken since the till was opened. */
   private final Map<String, Tap> latest = new HashMap<>();
+  /** The expiries of those that are saved as declined. */
+  private final Map<String, Long> declined = new HashMap<>();
 
   SavedTaps(TapStore store) {
     this.store = store;
@@ -33,8 +36,29 @@ final class SavedTaps {
     }
   }
 
+  synchronized void markDeclined(Tap tap) {
+    latest.remove(tap.id());
+    tap.declined = true;
+    noteDeclined(tap);
+    try {
+      store.save(tap.id(), tap.save(false));
+    } catch (IOException e) {
+      // Its last event comes again.
+    }
+  }
+
+  synchronized void noteDeclined(Tap tap) {
+    declined.put(tap.id(), tap.expiry());
+  }
+
+  /** Takes a time that has passed. No tap can repeat an attempt that has expired. */
+  synchronized void forgetDeclinesBefore(long past) {
+    for (String id : new ArrayList<>(declined.keySet())) if (declined.get(id) < past) forget(id);
+  }
+
   synchronized void forget(String id) {
     latest.remove(id);
+    declined.remove(id);
     try {
       store.delete(id);
     } catch (IOException e) {

@@ -12,6 +12,8 @@ public final class Tap {
   final Purchase purchase;
   /** It was saved as one that nodes have refused, and that the shop was told of. It is never sent again. */
   boolean denied;
+  /** It is settled, and was only saved so that a restarted till does not make the same attempt again. */
+  boolean declined;
   private final byte[] card, stamp, signature, sendSeed, sendKey;
 
   Tap(Purchase purchase, byte[] card, byte[] stamp, byte[] signature, byte[] sendSeed, byte[] sendKey) {
@@ -32,12 +34,13 @@ public final class Tap {
     Tap tap = new Tap(Purchase.restore(saved.get("purchase")), saved.get("card").bytes(65), saved.get("stamp").bytes(16),
         saved.get("signature").bytes(64), seed, ed25519.publicKey(seed));
     tap.denied = saved.get("denied").flag();
+    tap.declined = saved.get("declined").flag();
     return tap;
   }
 
   byte[] save(boolean asDenied) {
     Json saved = Json.object("purchase", purchase.save(), "card", card, "stamp", stamp, "signature", signature, "send_seed", sendSeed,
-        "denied", asDenied ? true : null);
+        "denied", asDenied ? true : null, "declined", declined ? true : null);
     return Bytes.utf8(saved.toString());
   }
 

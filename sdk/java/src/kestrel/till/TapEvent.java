@@ -7,6 +7,8 @@ public final class TapEvent {
     PAID,
     /** The provisional payment has been taken back. Stop showing it as paid. The till goes on paying. */
     REVOKED,
+    /** The till has been opened again. A provisional payment may have been revoked meanwhile, so stop showing it as paid. If it stands, it comes again. */
+    RESUMED,
     /** Proven and final. */
     DECLINED,
     /** Proven and final: the tap was never paid, and never will be. */

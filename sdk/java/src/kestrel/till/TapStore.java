@@ -3,7 +3,7 @@ package kestrel.till;
 import java.io.IOException;
 import java.util.Map;
 
-/** Keeps a till's taps until they are settled. It must be safe for concurrent use. */
+/** Keeps a till's taps until they are settled, and a declined one until a tap some minutes later. It must be safe for concurrent use. */
 public interface TapStore {
   /** Returns once the tap would survive a loss of power. It replaces a tap with the same id, all at once. */
   void save(String id, byte[] tap) throws IOException;

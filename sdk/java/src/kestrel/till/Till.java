@@ -100,7 +100,13 @@ public final class Till implements Closeable {
       Tap tap = Tap.restore(text, nodes.ed25519);
       Check.that(tap.id().equals(id), "it is saved under another id");
       Check.that(Arrays.equals(tap.purchase.chain, nodes.network.chain), "it is for another chain");
-      pay(tap);
+      if (tap.declined) {
+        declined.add(id);
+        saved.noteDeclined(tap);
+      } else { // It cannot know what the shop was last shown: saving that would put a write before every 'paid'.
+        deliver(new TapEvent(TapEvent.Kind.RESUMED, id, tap, null, null, false));
+        pay(tap);
+      }
     } catch (IllegalArgumentException e) {
       deliver(new TapEvent(TapEvent.Kind.UNDECIDED, id, null, null, "the saved tap cannot be used: " + e.getMessage(), false));
     }
@@ -248,7 +254,10 @@ public final class Till implements Closeable {
     events.execute(() -> {
       if (event.denial && !saved.markDenied(event.tap)) return;
       listener.on(event);
-      if (event.isSettled()) saved.forget(event.id);
+      if (!event.isSettled()) return;
+      if (event.kind == TapEvent.Kind.DECLINED && !event.reason.equals("already_paid")) saved.markDeclined(event.tap);
+      else saved.forget(event.id);
+      saved.forgetDeclinesBefore(event.tap.expiry() - MOST_LIFE / 1000);
     });
   }
 

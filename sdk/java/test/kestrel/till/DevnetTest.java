@@ -7,6 +7,7 @@ import example.SimulatedCard;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -79,6 +80,9 @@ final class DevnetTest {
     Card card = new SimulatedCard(net.folder.resolve("empty.key"), own);
     Request lasting = request(1_000_000), brief = till.newRequest(net.shop, 1_000_000, "brief", 59);
     for (Request request : List.of(brief, brief, lasting)) same(settle(till.take(card, request)), "DECLINED insufficient_funds");
+    till.close();
+    till = open(new HttpTransport(null));
+    request(1); // It waits for a current node.
     net.kestrel("pay", "--key", "net/keys/account-1.key", "--to", "empty.key", "--amount", "5");
     for (Request request : List.of(brief, lasting)) { // Each must name its fence, for which a till waits only so long.
       String end = "DECLINED overtaken";
@@ -86,6 +90,12 @@ final class DevnetTest {
       same(end, "PAID FINAL");
     }
     same(settle(till.take(net.card(), lasting)), "DECLINED already_paid");
+    till.close();
+    for (Map.Entry<String, byte[]> left : store.load().entrySet()) {
+      holds(Tap.restore(left.getValue(), Ed25519.PORTABLE).declined, "only declined taps stay");
+      store.delete(left.getKey()); // The till would take two minutes.
+    }
+    till = open(new HttpTransport(null));
   }
 
   private void takesNothingFromABadCardOrRequest() throws Exception {
@@ -118,6 +128,7 @@ final class DevnetTest {
     same(store.load().keySet(), Set.of(tap.id()));
     byte[] saved = store.load().get(tap.id());
     till = open(new HttpTransport(null));
+    same(Devnet.next(events).toString(), "RESUMED");
     same(settle(tap), "PAID FINAL");
     till.close();
     store.save(tap.id(), saved);
@@ -132,6 +143,7 @@ final class DevnetTest {
     store.save(damaged, Bytes.utf8("{"));
     till = open(new HttpTransport(null));
     TapEvent unreadable = Devnet.next(events);
+    if (unreadable.kind == TapEvent.Kind.RESUMED) unreadable = Devnet.next(events);
     holds(unreadable.id.equals(damaged) && unreadable.kind == TapEvent.Kind.UNDECIDED && store.load().containsKey(damaged), unreadable);
     store.delete(damaged);
     same(settle(dead), "EXPIRED");

@@ -5,7 +5,9 @@ import static kestrel.till.Tests.same;
 
 import java.io.File;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** What a till tells its shop when nodes revoke, refuse or lie. */
 final class PaymentTest {
@@ -99,6 +101,13 @@ final class PaymentTest {
     same(t.chain.sends.size(), 2);
   }
 
+  /** A node that is not current accepts what it would deny. */
+  static void testADenialComesAfterAnAcceptedSendIsDropped() {
+    PaymentTest t = new PaymentTest().refuse("over_budget").accept().answer("state", "dropped");
+    t.chain.run(25);
+    t.refuse("over_budget").told().refuse("over_budget").answer("state", "pending").told("UNDECIDED over_budget");
+  }
+
   static void testASecondTapLiftsARefusal() {
     PaymentTest t = new PaymentTest().refuse("bad_stamp").answer("state", "pending").told("UNDECIDED bad_stamp");
     t.payment.renew(t.tap);
@@ -132,6 +141,28 @@ final class PaymentTest {
     }
   }
 
+  /** The device's clock is decades behind the chain's. */
+  static void testATimeAheadOfTheDevicesNeedsAFinalBlock() {
+    Tap tap = FakeChain.tap(1);
+    long slot = 2 * (tap.expiry() - 10);
+    for (Level level : List.of(Level.PROVISIONAL, Level.FINAL)) {
+      for (long lead : new long[] {1, 400}) {
+        FakeChain chain = new FakeChain(3);
+        chain.nodes.askStatus(0);
+        chain.latest().answer("slot", slot + lead, "locked", Tests.V5.get("cards").get("locked"));
+        chain.run(0);
+        holds(chain.nodes.sighting == null, "it takes the node's word");
+        chain.latest().answer("anchor", FakeChain.proof(tap, PAID, 1, level));
+        chain.run(0);
+        same(chain.nodes.sighting != null, level == Level.FINAL && lead == 1);
+        chain.nodes.askStatus(0);
+        chain.latest().answer("slot", slot + 2, "locked", Tests.V5.get("cards").get("locked"));
+        chain.run(0);
+        same(chain.open.isEmpty(), level == Level.FINAL); // One proof will do.
+      }
+    }
+  }
+
   static void testANodeThatNeverHasNewsIsLeft() {
     PaymentTest t = new PaymentTest().accept();
     t.chain.serve = () -> new ArrayList<>(t.chain.open).stream().filter(call -> call.method.equals("kestrel_payment")).forEach(call -> call.answer("state", "pending"));
@@ -161,6 +192,19 @@ final class PaymentTest {
       chain.run(0);
     }
     holds(chain.nodes.refusedAsOld, "it would take taps that it cannot verify");
+  }
+
+  static void testADenialBesidePrunedHidesNoExpiry() {
+    PaymentTest t = new PaymentTest();
+    Set<String> asked = new HashSet<>();
+    t.chain.serve = () -> new ArrayList<>(t.chain.open).forEach(call -> {
+      asked.add(call.method);
+      if (call.node != 0) call.refuse("pruned", 0);
+      else if (call.method.equals("kestrel_payment")) call.answer("state", "expired");
+      else call.refuse("over_budget", 0);
+    });
+    t.chain.run(5000);
+    holds(asked.contains("kestrel_absence"), "it never asked for the proof");
   }
 
   static void testPrunedIsNoVerdict() {

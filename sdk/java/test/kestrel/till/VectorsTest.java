@@ -140,9 +140,7 @@ final class VectorsTest {
       for (Tap each : List.of(tap, Tap.restore(Bytes.utf8(c.get("saved").toString()), ED), Tap.restore(tap.save(false), ED))) {
         same(each.payment((int) payment.get("lane").number(), Bytes.u64(payment.get("nonce").number()), ED), payment.get("encoded"));
       }
-      String text = Bytes.text(tap.save(false)); // The vectors leave out the mark that every library saves.
-      same(text.contains("/v2\",\"details\""), payment.get("purchase").get("details").exists());
-      Json saved = Json.parse(text.replace("/v2", ""));
+      Json saved = Json.parse(Bytes.text(tap.save(false)));
       for (String member : List.of("purchase", "card", "stamp", "signature", "send_seed")) same(saved.get(member).toString(), c.get("saved").get(member).toString());
     }
   }

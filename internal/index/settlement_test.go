@@ -1,0 +1,61 @@
+package index_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"kestrel/api"
+	"kestrel/internal/index"
+)
+
+func TestThePositionsOfAnySpanAreThoseOfTheLedgerAndCancelOut(t *testing.T) {
+	onBothDatabases(t, func(t *testing.T, f *fixture) {
+		b := newFirm(f)
+		b.setGroup("bank", stranger, guest) // The stranger is its issuer, and issues to the other's restaurant.
+		b.setGroup("other", restaurant, waiter)
+		for range 4 {
+			b.trade()
+		}
+		x := f.start(b.withGroups, func(c *index.Config) { c.Database.SegmentRows = 1024 }).catchUp().client(token)
+		for range 40 {
+			first := b.draw.IntN(len(b.times))
+			last := first + b.draw.IntN(len(b.times)-first)
+			report := patiently(t, func() (api.Settlement, error) { return x.SettlementBetween(t.Context(), b.times[first], b.times[last]) })
+			owed := int64(b.owned[last][restaurant] + b.owned[last][waiter] - b.owned[first][restaurant] - b.owned[first][waiter])
+			for _, p := range report.Parties {
+				if want := map[bool]int64{true: owed, false: -owed}[p.Name == "other"]; p.Position.Int64() != want || !report.Complete {
+					t.Errorf("from block %d to %d, the position of %s is %v, not %d", first, last, p.Name, &p.Position, want)
+				}
+			}
+			if issued := last > first+4; len(report.Parties) < 2 || issued && len(report.Parties) != 3 {
+				t.Errorf("from block %d to %d there are %d parties", first, last, len(report.Parties))
+			}
+		}
+	})
+}
+
+func TestASettlementRefusesASpanThatItCannotAddUp(t *testing.T) {
+	onSQLite(t, func(t *testing.T, f *fixture) {
+		b := newFirm(f)
+		b.setGroup("all", 0, 1, 2, 3)
+		for range 20 {
+			b.note(f.node.Finalize(f.Purchase(0, 1, 1)).Header)
+		}
+		s, began := f.start(b.withGroups).catchUp(), b.times[0]
+		patiently(t, func() (api.Settlement, error) {
+			return s.client(token).SettlementBetween(t.Context(), began.Truncate(time.Hour), began.Add(time.Hour))
+		})
+		for query, want := range map[string]string{
+			fmt.Sprintf("from=%d&to=2020-01-10", began.UnixMilli()): "begin and end at :00",
+			"from=2020-01-10":               "must be given",
+			"from=yesterday&to=2020-01-10":  "from",
+			"from=2020-01-12&to=2020-01-10": "lies before from",
+		} {
+			if _, failure := try[any](s, "/v1/settlement/period?"+query); failure == nil || failure.Reason != api.IndexInvalid || !strings.Contains(failure.Message, want) {
+				t.Errorf("%s gives %v", query, failure)
+			}
+		}
+	})
+}

@@ -1,0 +1,43 @@
+package rpc_test
+
+import (
+	"testing"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/lab/memnet"
+	"kestrel/internal/lab/rpctest"
+	"kestrel/internal/node/rpc"
+)
+
+func TestANodeThatTrailsLeavesAKeyToExecution(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := onCluster(t, rpctest.StartIn(chain.LatestProtocol, memnet.New(), 1, rpc.Limits{})).connected()
+		change, err := f.Purchase(0, 0, 0).WithKeyChange(chain.KeyChange{Action: chain.AuthorizeKey, Key: f.Address(1), Grant: chain.Grant{Rights: chain.MayPay}})
+		must(t, err)
+		signedBy := func(key int) *chain.Payment {
+			payment := new(f.Purchase(0, 2, chain.Amount(key)).Unsigned(f.Genesis.Network.ID, 0, 1))
+			must(t, f.AccountKeys[key].SignPayment(payment))
+			return payment
+		}
+		byNewKey, byStranger := signedBy(1), signedBy(3)
+		f.Run()
+		wantError(t, f.send(byNewKey).err, api.Deny(chain.KeyUnknown).Code, api.ScopeSend)
+
+		f.node.SetHealth(true, true) // It follows the chain no further.
+		wantState(t, f.send(f.sign(change)), api.StateAccepted)
+		time.Sleep(time.Second)
+		wantState(t, f.send(byNewKey), api.StateAccepted)
+		accepted := f.send(byStranger)
+		wantState(t, accepted, api.StateAccepted)
+
+		f.node.SetHealth(true, false)
+		time.Sleep(2 * time.Second)
+		if paid := f.ask(api.PaymentParams{ID: byNewKey.ID}); paid.err != nil || paid.Receipt == nil || paid.Receipt.Outcome != chain.Paid {
+			t.Errorf("the new key's purchase: %v", paid)
+		}
+		wantState(t, f.ask(api.PaymentParams{ID: byStranger.ID, LastSlot: accepted.Acceptance.LastSlot}), api.StateDropped)
+		wantError(t, f.send(byStranger).err, api.Deny(chain.KeyUnknown).Code, api.ScopeSend)
+	})
+}
