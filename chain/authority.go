@@ -22,7 +22,7 @@ func CheckAuthority(state View, r *Receipt, now Expiry, version Protocol) Denial
 func UseAuthority(l Ledger, r *Receipt) (limited bool, _ Denial) {
 	key, denial := keysOf(l).permit(r)
 	if denial == 0 && key.Budget != 0 {
-		putKey(l, r.Payer, &key)
+		l.Put(key.record(r.Payer, l.Buffer()))
 	}
 	return key.Budget != 0, denial
 }
@@ -44,7 +44,7 @@ func keysOf(l Ledger) keys {
 }
 
 func (s keys) storedRing(account Address) Keyring {
-	record, found := FindRecord(s.Record, KeyringKey(account))
+	record, found := s.Record(KeyringKey(account))
 	if !found {
 		return NewKeyring(account)
 	}
@@ -63,23 +63,13 @@ func (s keys) halted(ring *Keyring) uint32 {
 
 func (s keys) ring(account Address) Keyring { return s.storedRing(account).At(s.now) }
 
-// recorded returns a key in the present period.
 func (s keys) recorded(account, key Address) (AccountKey, bool) {
-	read, found := s.stored(account, key)
-	return read.At(s.now), found
-}
-
-func (s keys) stored(account, key Address) (AccountKey, bool) {
-	packed, _ := s.packed(account)
-	if found := packed.find(key); found != nil {
-		return *found, true
-	}
 	record, found := s.Record(GrantKey(account, key))
 	if !found {
 		return AccountKey{}, false
 	}
 	read, err := ReadAccountKey(record)
-	return read, err == nil
+	return read.At(s.now), err == nil
 }
 
 func (s keys) find(ring *Keyring, key Address) (AccountKey, bool) {

@@ -117,7 +117,6 @@ func (s keys) makeRoom(ring *Keyring) bool {
 
 // executeKeyChange makes a change that permitChange has allowed.
 func executeKeyChange(l Ledger, r *Receipt) (Outcome, Reason) {
-	unpackKeys(l, r.Payee)
 	state, change := keysOf(l), r.KeyChange()
 	stored := state.storedRing(r.Payee)
 	ring, rules := stored.At(state.now), state.version.Rules()
@@ -142,9 +141,7 @@ func executeKeyChange(l Ledger, r *Receipt) (Outcome, Reason) {
 	if rules.ScattersKeyVersions {
 		ring.scatterVersion(&r.ID, change.Action == AuthorizeKey && !had)
 	}
-	if replaceKeyring(l, &stored, &ring); rules.PacksKeys {
-		packKeys(l, &ring)
-	}
+	replaceKeyring(l, &stored, &ring)
 	return l.Post()
 }
 

@@ -32,14 +32,10 @@ func (k *Keyring) origins() (names []RecordKey) {
 }
 
 func (s keys) origin(name RecordKey) (o origin) {
-	if record, found := FindRecord(s.Record, name); found {
+	if record, found := s.Record(name); found {
 		o = readOrigin(record)
 	}
 	return o
-}
-
-func (o origin) record(account Address, name RecordKey) Record {
-	return Record{Key: name, Owner: account, Value: appendAddresses(be.AppendUint64(nil, o.rank), o.sponsors)}
 }
 
 func readOrigin(record Record) origin {
@@ -97,7 +93,8 @@ func (s keys) newOrigin(ring *Keyring, change *KeyChange, signer Address) Record
 	for _, other := range ring.origins() {
 		rank = max(rank, s.origin(other).rank)
 	}
-	return origin{rank + 1, s.sponsorsThrough(ring, signer)}.record(ring.Account, name)
+	value := appendAddresses(be.AppendUint64(nil, rank+1), s.sponsorsThrough(ring, signer))
+	return Record{Key: name, Owner: ring.Account, Value: value}
 }
 
 // descendants returns the keys that go when the signer revokes another, and whether the guardian does.

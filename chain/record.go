@@ -23,8 +23,6 @@ var tables = [256]TableInfo{
 	KeysTable:     {Name: "keys", ByAccount: true},
 	OriginsTable:  {Name: "origins", ByAccount: true},
 
-	PackedKeysTable: {Name: "packed_keys", ByAccount: true},
-
 	HaltsTable:      {Name: "halts"},
 	RequestTable:    {Name: "request"},
 	CancelsTable:    {Name: "cancelled_request"},
@@ -51,19 +49,11 @@ func RegisterTable(t Table, info TableInfo) {
 // Info returns the table's row, which is zero if there is no such table.
 func (t Table) Info() TableInfo { return tables[t] }
 
-// OwnerSize returns the bytes that the owner takes in the encoding of the table's records. It is 0 if the key is the owner.
-func (t Table) OwnerSize() int {
-	if t == PackedKeysTable {
-		return 0
-	}
-	return len(Address{})
-}
-
 // The bounds on a record, in bytes.
 const (
 	MaxRecordKey   = 62
 	MaxRecordValue = 2048
-	// RecordOverhead is the most that a record takes beside its key and its value.
+	// RecordOverhead is what a record takes beside its key and its value.
 	RecordOverhead = 4 + 1 + 1 + len(Address{}) + 2
 )
 
@@ -134,13 +124,11 @@ type Record struct {
 func (r *Record) Expired(slot Slot) bool { return r.Deadline != 0 && r.Deadline <= slot.Second() }
 
 // Size returns the length of the record's encoding.
-func (r *Record) Size() int {
-	return RecordOverhead - len(r.Owner) + r.Key.Table().OwnerSize() + int(r.Key.encoded[0]) + len(r.Value)
-}
+func (r *Record) Size() int { return RecordOverhead + int(r.Key.encoded[0]) + len(r.Value) }
 
 // Append appends the record's encoding.
 func (r *Record) Append(b []byte) []byte {
-	b = append(r.Key.Append(be.AppendUint32(b, uint32(r.Deadline))), r.Owner[:r.Key.Table().OwnerSize()]...)
+	b = append(r.Key.Append(be.AppendUint32(b, uint32(r.Deadline))), r.Owner[:]...)
 	return append(be.AppendUint16(b, uint16(len(r.Value))), r.Value...)
 }
 
@@ -150,12 +138,7 @@ func (r *Record) Read(d *Decoder) {
 	size, table := int(d.Uint8()), Table(d.Uint8())
 	d.Require(size <= MaxRecordKey, "a record's key is too long")
 	r.Key = table.Key(d.Take(size))
-	if table.OwnerSize() > 0 {
-		d.Fill(r.Owner[:])
-	} else {
-		d.Require(size == len(r.Owner), "a record's key is not its owner")
-		copy(r.Owner[:], r.Key.Bytes())
-	}
+	d.Fill(r.Owner[:])
 	size = int(d.Uint8())<<8 | int(d.Uint8())
 	d.Require(size <= MaxRecordValue, "a record's value is too long")
 	r.Value = d.Take(size)

@@ -85,7 +85,7 @@ type RecordPath struct {
 	Memory Hash `json:"memory"`
 }
 
-// Verify returns the record with this key that the path shows to be in a state. It may be packed in another, and its deadline may have passed.
+// Verify returns the record with this key that the path shows to be in a state. Its deadline may have passed.
 func (p *RecordPath) Verify(state *State, key RecordKey) (record Record, err error) {
 	d := NewDecoder(p.Page)
 	for range p.Row%PageSize + 1 {
@@ -95,8 +95,7 @@ func (p *RecordPath) Verify(state *State, key RecordKey) (record Record, err err
 	segment := Segment{Size: p.Size, Count: p.Count, Pages: pages, Live: LiveDigest(p.Live)}
 	root, inLog := Climb(segment.Leaf(), uint64(p.Segment), uint64(p.Segments), p.SegmentPath)
 	live := int(p.Row/8) < len(p.Live) && p.Live[p.Row/8]&(1<<(p.Row%8)) != 0
-	record, found := record.standingFor(key)
-	if d.Failed() || !found || !inSegment || !inLog || !live || WithRecords(p.Memory, p.Segments, root) != state.Replay {
+	if d.Failed() || record.Key != key || !inSegment || !inLog || !live || WithRecords(p.Memory, p.Segments, root) != state.Replay {
 		return Record{}, fmt.Errorf("%w: the record is not in that state", ErrProof)
 	}
 	return record, nil

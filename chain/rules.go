@@ -95,8 +95,6 @@ type Rules struct {
 	Slices bool
 	// Cards says that a P-256 key can sign as a card, with a [Stamp].
 	Cards bool
-	// PacksKeys says that a change of an account's keys leaves them in one small record, if they fit: see [PackedKeysTable].
-	PacksKeys bool
 	// KnowsAnchors says that a build with this version can read in a peer's status that it has an anchor. It is no rule of the chain.
 	KnowsAnchors bool
 	// KnowsStalls says the same of the share of its time that the peer loses.
@@ -178,7 +176,6 @@ func version5(r *Rules) {
 	r.NoRestarts = true
 	r.Slices = true
 	r.Cards = true
-	r.PacksKeys = true
 	r.KnowsAnchors = true
 	r.KnowsStalls = true
 	r.KnowsHints = true

@@ -36,7 +36,6 @@ func (s *sample) version5Vectors() object {
 		"payouts":       s.payoutVectors(),
 		"fences":        s.fenceVectors(),
 		"keep_only":     s.keepOnlyVector(),
-		"packed_keys":   packedKeysVector(),
 		"cards":         s.cardVectors(),
 		"homes":         s.homeVectors(),
 		"absence":       s.absenceVectors(),

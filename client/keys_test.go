@@ -356,19 +356,3 @@ func TestAnAuthorizationThatARevocationOvertakesIsNotSignedAgain(t *testing.T) {
 		f.gives(chain.KeyUnknown)(f.pay(phone, 1))
 	})
 }
-
-func TestAPackedKeyIsProvenLikeAnyOther(t *testing.T) {
-	testKeys(t, func(t *testing.T, f keysFixture) {
-		address, card := f.add(1, chain.Grant{Rights: chain.MayPay, Budget: 10})
-		f.gives(nil)(f.Pay(f.ctx, card, f.prepare(4, 0), chain.Final))
-		found, err := f.ProvenRecord(f.ctx, chain.GrantKey(f.account, address))
-		must(t, err)
-		key, err := chain.ReadAccountKey(found.Records[0])
-		must(t, err)
-		equal(t, key.Left(), 6)
-		_, err = f.ProvenRecord(f.ctx, chain.PackedKey(f.account))
-		must(t, err)
-		_, err = f.ProvenRecord(f.ctx, chain.GrantKey(f.account, f.Address(2)))
-		equal(t, errors.Is(err, client.ErrNoRecord), true)
-	})
-}

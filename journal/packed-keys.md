@@ -2,6 +2,8 @@
 
 > Area: state. A card in 82 bytes, without shared terms, and the memory that it really takes.
 
+**Removed.** It was built into version 5 before that counted as released, and a later version cannot have it either: a client of version 5 cannot read a page of records that holds a packed one, so its proofs of other records would fail. The commit 41c14f0e has the code, and `chain: take packed keys out of version 5` removes it.
+
 An account with one card had three records: a keyring of 174 bytes, the key's 106 and its origin's 97. So 23 million cards filled the 8 GiB that records may take. For 100 million, each can have 85 bytes.
 
 ## Options

@@ -132,7 +132,7 @@ func (r *keyring) running() uint32 { return r.now - r.ledger.halted() }
 
 func (l *Ledger) keyring(account chain.Address, slot chain.Slot) *keyring {
 	r := &keyring{ringFields: ringFields{Root: account}, account: account, now: uint32(slot / 2), ledger: l}
-	if record, found := l.lookUp(keyringsTable.Key(account[:])); found {
+	if record, found := l.records.byKey[keyringsTable.Key(account[:])]; found {
 		r.recorded = unpack(record.Value, &r.ringFields)
 		r.listed = slices.Clone(r.recorded)
 		r.named = r.names()
@@ -156,8 +156,7 @@ func (r *keyring) key(address chain.Address) *key {
 		return nil
 	}
 	k := new(key)
-	record, _ := r.ledger.lookUp(keysTable.Key(r.account[:], address[:]))
-	k.payees = unpack(record.Value, &k.keyFields)
+	k.payees = unpack(r.ledger.records.byKey[keysTable.Key(r.account[:], address[:])].Value, &k.keyFields)
 	start := k.Since
 	if period := k.Limits.Period; period == math.MaxUint32 {
 		today := time.Unix(int64(r.now), 0).UTC().Truncate(24 * time.Hour)
@@ -224,17 +223,7 @@ func (l *Ledger) hasAuthority(p *chain.Payment, slot chain.Slot, rules chain.Rul
 		ring.putKey(address, signer, e)
 		e.rest.hasBudget = true
 	}
-	changesKeys := right&(mayManage|mayGuard) != 0 && !strings.HasSuffix(kind, "_home")
-	if changesKeys && !l.keyring(p.Payee, slot).change(readKeyChange(p), signer, rules, e) {
-		return false
-	}
-	if changesKeys {
-		l.storeKeys(p.Payee, rules.PacksKeys, e)
-	}
-	if !changesKeys || p.Payer != p.Payee {
-		l.storeKeys(p.Payer, false, e)
-	}
-	return true
+	return right&(mayManage|mayGuard) == 0 || strings.HasSuffix(kind, "_home") || l.keyring(p.Payee, slot).change(readKeyChange(p), signer, rules, e)
 }
 
 // spending returns what counts against the limits of the key that signed.

@@ -53,7 +53,7 @@ func (g *recordLog) note(w write) {
 
 // briefUntil returns the deadline of a record without an owner, and otherwise 0.
 func briefUntil(encoded string) chain.Expiry {
-	if encoded[5] == byte(packedTable) || strings.Trim(encoded[4+len(keyOf(encoded)):][:20], "\x00") != "" {
+	if owner := encoded[4+len(keyOf(encoded)):][:20]; strings.Trim(owner, "\x00") != "" {
 		return 0
 	}
 	return chain.Expiry(binary.BigEndian.Uint32([]byte(encoded[:4])))

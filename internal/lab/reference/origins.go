@@ -25,7 +25,7 @@ func (r *keyring) originKey(name string) chain.RecordKey {
 }
 
 func (r *keyring) origin(name string) (rank uint64, sponsors []chain.Address) {
-	if record, found := r.ledger.lookUp(r.originKey(name)); found && slices.Contains(r.names(), name) {
+	if record, found := r.ledger.records.byKey[r.originKey(name)]; found && slices.Contains(r.names(), name) {
 		sponsors = unpack(record.Value, &rank)
 	}
 	return rank, sponsors
@@ -51,7 +51,7 @@ func (r *keyring) changeOrigins(before *keyring, c *keyChange, rules chain.Rules
 		}
 	}
 	for _, name := range r.named {
-		if _, found := r.ledger.lookUp(r.originKey(name)); found && !slices.Contains(r.names(), name) {
+		if _, found := r.ledger.records.byKey[r.originKey(name)]; found && !slices.Contains(r.names(), name) {
 			e.Delete(r.originKey(name))
 		}
 	}

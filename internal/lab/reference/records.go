@@ -43,7 +43,7 @@ func (r records) clone() records {
 
 // Record returns a record, unless there is none or its deadline has passed in the slot.
 func (l *Ledger) Record(key chain.RecordKey, slot chain.Slot) (chain.Record, bool) {
-	if r, found := l.lookUp(key); found && !passed(r.Deadline, slot) {
+	if r, found := l.records.byKey[key]; found && !passed(r.Deadline, slot) {
 		return r, true
 	}
 	return chain.Record{}, false
@@ -72,12 +72,7 @@ func (e *Effect) write(w write) {
 
 func owned(r chain.Record) bool { return r.Owner != chain.Address{} }
 
-func sizeOf(r chain.Record) int {
-	if r.Key.Table() == packedTable {
-		return 28 + len(r.Value)
-	}
-	return 28 + len(r.Key.Bytes()) + len(r.Value)
-}
+func sizeOf(r chain.Record) int { return 28 + len(r.Key.Bytes()) + len(r.Value) }
 
 func compareRecords(a, b chain.Record) int {
 	var first, second [160]byte

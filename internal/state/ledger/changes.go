@@ -80,7 +80,7 @@ func (c *recordChanges) set(s stored, hash uint64) {
 
 // Record returns a record as it is after a layer, unless there is none or it has expired.
 func (l *Ledger) Record(at *Layer, key chain.RecordKey) (chain.Record, bool) {
-	record, found := chain.FindRecord(func(key chain.RecordKey) (chain.Record, bool) { return l.storedUnder(at, key).recordIn(at.slot) }, key)
+	record, found := l.storedUnder(at, key).recordIn(at.slot)
 	record.Value = bytes.Clone(record.Value)
 	return record, found
 }

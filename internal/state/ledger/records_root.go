@@ -56,11 +56,6 @@ func (r *recordLog) plantTree() {
 func (l *Ledger) ProveRecord(key chain.RecordKey) (chain.RecordProof, bool) {
 	r, encoded := &l.records, key.Append(nil)
 	at, s := r.find(encoded, hashKey(encoded))
-	if packed, possible := key.Packed(); possible && s == nil {
-		if _, exists := l.Record(l.base, key); exists {
-			return l.ProveRecord(packed)
-		}
-	}
 	if s == nil || s.expired(l.base.slot) {
 		return chain.RecordProof{}, false
 	}

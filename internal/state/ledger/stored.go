@@ -31,10 +31,7 @@ func (s stored) table() chain.Table { return chain.Table(s[deadlineSize+1]) }
 // parts returns the key without its length and table.
 func (s stored) parts() []byte { return s.key()[2:] }
 
-// ownerEnd is the key's end if the key is the owner.
-func (s stored) ownerEnd() int { return s.keyEnd() + s.table().OwnerSize() }
-
-func (s stored) owner() *chain.Address { return (*chain.Address)(s[s.ownerEnd()-addressSize:]) }
+func (s stored) owner() *chain.Address { return (*chain.Address)(s[s.keyEnd():]) }
 
 func (s stored) isOwned() bool { return s != nil && !s.owner().Is(&chain.Address{}) }
 
@@ -44,7 +41,7 @@ func (s stored) isDue(slot chain.Slot) bool { return s != nil && s.expired(slot)
 // isBrief reports whether the record has a deadline and no owner. Its expiry changes nothing else, so it needs no sweep: the log drops it.
 func (s stored) isBrief() bool { return s.deadline() != 0 && !s.isOwned() }
 
-func (s stored) value() []byte { return s[s.ownerEnd()+2 : len(s) : len(s)] }
+func (s stored) value() []byte { return s[s.keyEnd()+addressSize+2 : len(s) : len(s)] }
 
 // tombstone returns what stands for the record's removal in a list of changes: its encoding up to the end of its key.
 func (s stored) tombstone() stored { return s[:s.keyEnd()] }

@@ -28,9 +28,6 @@ type rig struct {
 	parties  []ledger.Parties
 	stages   map[string]*stage
 	payments int
-	// These are of all payments from now on.
-	committee *chain.Committee
-	signer    chain.Address
 }
 
 type stage struct{ elapsed, busy, longest time.Duration }
@@ -45,7 +42,7 @@ func laterAddress(i int) (a chain.Address) {
 func newRig(b *testing.B, accounts int) *rig {
 	b.Helper()
 	o, _ := ledger.NewOpening(ledger.AppendRow(nil, address(1), 1<<62))
-	r := &rig{Ledger: ledger.New(o, new(chain.Governance)), b: b, accounts: accounts, random: rand.New(rand.NewPCG(1, 2)), slot: now, stages: map[string]*stage{}, committee: latest}
+	r := &rig{Ledger: ledger.New(o, new(chain.Governance)), b: b, accounts: accounts, random: rand.New(rand.NewPCG(1, 2)), slot: now, stages: map[string]*stage{}}
 	r.Spread(parallel.For)
 	addresses := make([]chain.Address, accounts)
 	for i := range addresses {
@@ -94,10 +91,10 @@ func (r *rig) block(perPartial int, draw func() chain.Purchase) {
 		for range perPartial {
 			p := draw()
 			copy(p.Salt[len(chain.RequestMark):], binary.BigEndian.AppendUint64(make([]byte, 0, 8), r.random.Uint64()))
-			r.receipts = append(r.receipts, chain.Receipt{ID: p.ID(chain.Hash{}), Purchase: p, Signer: r.signer})
+			r.receipts = append(r.receipts, chain.Receipt{ID: p.ID(chain.Hash{}), Purchase: p})
 		}
 		r.timed("find", func() { r.parties = r.Resolve(r.parties[:0], r.receipts) })
-		r.timed("execute", func() { r.head = r.Execute(r.head, r.committee, r.slot, r.receipts, r.parties) })
+		r.timed("execute", func() { r.head = r.Execute(r.head, latest, r.slot, r.receipts, r.parties) })
 		if r.payments += perPartial; perPartial > 0 && r.receipts[0].Outcome != chain.Paid {
 			r.b.Fatalf("a %s is %v", r.receipts[0].Kind().Name, r.receipts[0].Outcome)
 		}

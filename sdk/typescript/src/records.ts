@@ -3,7 +3,6 @@
 import type { Hex, LedgerRecord, LedgerState, Level, RecordPath, RecordProof, Records } from "./api.js";
 import { Tag, bytes32, fromHex, hash, join, toBigInt, toHex, u32, u8 } from "./bytes.js";
 import { ProofError } from "./errors.js";
-import { PACKED_KEYS, unpackKeys } from "./packed-keys.js";
 import type { Network } from "./network.js";
 import { PAGE_SIZE, climb, fitsProof, strictly, verifyState } from "./merkle.js";
 
@@ -54,9 +53,8 @@ export function verifyPath(state: LedgerState, key: Hex, path: RecordPath): Ledg
   const summary = join(u32(path.size), u32(path.count), bytes32(pages), hash(Tag.records, u8(1), live));
   const log = climb(hash(Tag.records, u8(2), summary), path.segment, path.segments, path.segment_path);
   const replay = toHex(hash(Tag.records, u8(3), bytes32(path.memory), u32(path.segments), bytes32(log)));
-  const stored = decodePage(page)[path.row % PAGE_SIZE];
-  const record = stored && [stored, ...unpackKeys(stored)].find((each) => each.key === key);
-  if (replay !== state.replay || !record || !(live[path.row >> 3]! & (1 << (path.row & 7)))) {
+  const record = decodePage(page)[path.row % PAGE_SIZE];
+  if (replay !== state.replay || record?.key !== key || !(live[path.row >> 3]! & (1 << (path.row & 7)))) {
     throw new ProofError("the record is not in that state");
   }
   return record;
@@ -68,8 +66,7 @@ function decodePage(page: Uint8Array): LedgerRecord[] {
   const take = (size: number) => page.subarray(at, (at += size));
   const number = (size: number) => Number(toBigInt(take(size)));
   while (at < page.length) {
-    const [deadline, key] = [number(4), toHex(take(number(1) + 1))];
-    const owner: Hex = key.startsWith(PACKED_KEYS) ? `0x${key.slice(PACKED_KEYS.length)}` : toHex(take(20));
+    const [deadline, key, owner] = [number(4), toHex(take(number(1) + 1)), toHex(take(20))];
     records.push({ key, owner, ...(deadline > 0 && { deadline }), value: toHex(take(number(2))) });
   }
   return records;

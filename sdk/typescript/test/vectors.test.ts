@@ -7,7 +7,6 @@ import * as sdk from "../src/index.js";
 import { headerHash, proposalDigest, verifyAnchor, voteDigest } from "../src/network.js";
 import { climb } from "../src/merkle.js";
 import { pageLeaf, receiptLeaf } from "../src/proof.js";
-import { verifyPath } from "../src/records.js";
 import { network, payer, purchase, vectors } from "./vectors.js";
 
 const paid = vectors.receipts.receipts[0];
@@ -201,14 +200,6 @@ test("a record and a balance's held part are proven, and no part of their proofs
   const proven = { balance: "7500000", block: 1, held: "3000000", flags: 128 };
   assert.deepEqual(sdk.verifyBalance(network, payer.address, balance_proof), proven);
   assert.throws(() => sdk.verifyBalance(network, balance_proof.page[0].address, balance_proof), sdk.ProofError);
-});
-
-test("a packed record proves just the keys that it stands for", () => {
-  const { record, stands_for, path, replay } = vectors.version_5.packed_keys;
-  const state = { replay } as sdk.LedgerState;
-  for (const each of [record, ...stands_for]) assert.deepEqual(verifyPath(state, each.key, path), each);
-  assert.throws(() => verifyPath(state, `${stands_for[0].key.slice(0, -2)}ff` as sdk.Hex, path), sdk.ProofError);
-  assert.equal(verifyPath(state, "0x0b", { ...path, row: 1 }).value, "0x00000009");
 });
 
 test("a genesis's id covers the day by which it must be begun", () => {
