@@ -8,6 +8,8 @@ import (
 const (
 	// MaxPartialPayments is the most payments in one partial block in any version that this code implements: see [Rules.PartialPayments].
 	MaxPartialPayments = 1 << 18
+	// ProposedPayments is the most that validators propose or vote for. Every version allows it, and those of 0.4.0 vote for no more.
+	ProposedPayments = 1 << 16
 	// MaxPartialBytes is the most bytes of sub-blocks in a partial block that validators vote for. Its receipts have fewer. Messages are sized for it.
 	MaxPartialBytes = BytesPerPayment * MaxPartialPayments
 	// BytesPerPayment is what a proposer allows for each payment that a partial block may have. A plain one takes about 160.

@@ -103,8 +103,6 @@ type Rules struct {
 	KnowsHints bool
 	// KnowsPlans says that such a build can read a proposer's plan for its next partial block. That too is no rule of the chain.
 	KnowsPlans bool
-	// KnowsDeputies says that such a build can send a sub-block's copies in its owner's place, and relays those. Nor is that.
-	KnowsDeputies bool
 }
 
 // rules holds every version's rules. Each is the one before it, with what it changes.
@@ -180,7 +178,6 @@ func version5(r *Rules) {
 	r.KnowsStalls = true
 	r.KnowsHints = true
 	r.KnowsPlans = true
-	r.KnowsDeputies = true
 }
 
 // Rules returns the rules of a version. A later version than this code implements gets

@@ -2,6 +2,9 @@
 
 > Area: speed. Larger partial blocks, a deputy for the uplink, and why a send still costs 20 µs.
 
+**The larger partial blocks and the deputy are removed.** Both were switched on by version 5, which 43d903e4 then released without them. Its validators vote for no more than 65,536 payments, and ban a peer that sends a message of an unknown kind,
+so a busy network could not have been upgraded one node at a time. Readers still take the larger blocks. A later version of the protocol can switch both on again: the commit 41c14f0e has the code.
+
 One firm may bring half of 300,000 payments a second. A review found a send at 27 µs against a floor of 3.5, with 2.7 of those on the loop that votes, and set targets of 12 and 0.3.
 **Both are missed.** What capped such a lane outright is gone, and its uplink carries three copies where it carried seven to nine.
 

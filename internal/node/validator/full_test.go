@@ -47,17 +47,14 @@ func (n *network) crowd(owner chain.Validator, lastSlot chain.Slot, payments int
 }
 
 // More is due than fits. One validator proposes it and one votes, a read node and its subscriber follow, and the third validator fetches it afterwards.
-// The race detector would take 5 GB for it.
+// The race detector would take gigabytes for it.
 func TestAFullPartialBlockReachesEveryone(t *testing.T) {
-	for version, most := range map[chain.Protocol]int{4: 1 << 16, 5: 1 << 18} {
-		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
-			memnet.Test(t, func(t *testing.T) { testFullPartialBlock(t, version, most) })
-		})
-	}
+	memnet.Test(t, testFullPartialBlock)
 }
 
-func testFullPartialBlock(t *testing.T, version chain.Protocol, most int) {
-	genesis := chaintest.NewNetworkIn(version, 3, 2, 0)
+func testFullPartialBlock(t *testing.T) {
+	const most = 1 << 16 // Validators of 0.4.0 vote for no more.
+	genesis := chaintest.NewNetworkIn(chain.LatestProtocol, 3, 2, 0)
 	n := newNetworkIn(t, t.TempDir(), 3, func(_ int, config *Config) { config.Genesis = genesis.Genesis })
 	n.Network = genesis
 	n.pay(0, 0)

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -10,8 +9,6 @@ import (
 	"kestrel/internal/protocol/health"
 	"kestrel/internal/protocol/mempool"
 	"kestrel/internal/protocol/raftlog"
-	"kestrel/internal/protocol/spread"
-	"kestrel/internal/protocol/wire"
 )
 
 // loseFirst loses the first copy of each matching message to each validator.
@@ -53,13 +50,10 @@ func TestNoProgressDependsOnOneDelivery(t *testing.T) {
 }
 
 // busyOwner returns a validator whose lane is so busy that it sends through relays.
-func busyOwner(c *cluster) *node { return ownerOf(c, 10_000) }
-
-// ownerOf returns a validator that is far from its turn, and whose lane admits so many payments a second.
-func ownerOf(c *cluster, rate float64) *node {
+func busyOwner(c *cluster) *node {
 	c.run(2 * distanceInterval)
 	owner := c.nodes[(int(c.proposerAfter(1).Self)+len(c.nodes)-1)%len(c.nodes)]
-	owner.measure(health.Work{Lane: health.LaneState{Admitting: rate}})
+	owner.measure(health.Work{Lane: health.LaneState{Admitting: 10_000}})
 	return owner
 }
 
@@ -80,62 +74,6 @@ func TestABusyLaneReachesEveryoneThroughRelays(t *testing.T) {
 		repairs += n.View().Counts.Repairs
 	}
 	c.expect(copies <= 5 && repairs == 0, "the owner sent %d copies, and %d more were asked for", copies, repairs)
-}
-
-func TestTheBusiestLanesSendThreeCopiesOnceEveryBuildKnowsDeputies(t *testing.T) {
-	t.Parallel()
-	for _, version := range []chain.Protocol{4, 5} {
-		c := newClusterIn(t, version, 20)
-		owner, got, delegated := ownerOf(c, 150_000), make([]int, len(c.nodes)), false
-		c.lose = func(p packet) bool {
-			if p.data[0] == kindSubBlock || mempool.IsForRelay(p.data) {
-				if got[p.to]++; p.from == owner.Self {
-					got[owner.Self]++
-				}
-			}
-			delegated = delegated || p.data[0] == wire.KindDelegated
-			return false
-		}
-		id, acceptance := c.pay(owner)
-		c.expectVerdict(c.nodes, id, acceptance, api.StateFinal)
-		sent := got[owner.Self]
-		got[owner.Self] = 1
-		c.expect(slices.Min(got) == 1 && slices.Max(got) == 1, "in version %d they got %v copies", version, got)
-		c.expect(delegated == (version == 5) && (sent <= 3) == delegated, "in version %d the owner sent %d copies", version, sent)
-	}
-}
-
-func TestADeputyThatPassesNothingOnCostsOnlyTime(t *testing.T) {
-	t.Parallel()
-	c := newClusterIn(t, 5, 20)
-	owner, before, lost := ownerOf(c, 150_000), c.total(failovers), false
-	c.lose = func(p packet) bool {
-		lost = lost || p.data[0] == wire.KindDelegated
-		return p.data[0] == wire.KindDelegated
-	}
-	id, acceptance := c.pay(owner)
-	c.expectVerdict(c.nodes, id, acceptance, api.StateFinal)
-	c.expect(lost && c.total(failovers) == before, "it took a failover, or had no deputy")
-}
-
-func TestADeputyServesOnlyTheOwnerAndEachValidatorOnce(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 5)
-	l, got := c.corruptFollower(), map[chain.Validator]int{}
-	deputy, relay, target := l.honest[0], l.honest[1].Self, l.honest[2].Self
-	c.lose = func(p packet) bool {
-		if p.from != l.Self && (p.data[0] == kindSubBlock || mempool.IsForRelay(p.data)) {
-			got[p.to]++
-		}
-		return false
-	}
-	route := spread.Route{Onward: []chain.Validator{target}, Delegated: slices.Repeat([]spread.Route{{To: relay, Onward: []chain.Validator{target, relay}}}, 9)}
-	message := mempool.EncodeFor(route, mempool.EncodeSubBlock(l.subBlock(nil)))
-	l.tell([]*node{deputy}, message)
-	c.run(4 * tick)
-	c.expect(len(got) == 2 && got[relay] == 1 && got[target] == 1 && c.total(rejections) == 0, "they got %v copies", got)
-	deputy.receive(relay, message)
-	c.expect(deputy.Banned(relay) && got[relay] == 1, "a stranger has had the deputy send copies")
 }
 
 func TestRelaysThatPassNothingOnCostOnlyTime(t *testing.T) {

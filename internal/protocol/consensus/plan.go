@@ -97,7 +97,7 @@ func (p *planner) lead(next chain.Header, readsPlans func(chain.Validator) bool)
 		return at
 	}
 	e.nextAt = p.Now + max((due-p.Now)*2/5, planInterval)
-	subs, ok := p.log.Pool.Reorder(e.subs, p.mempool.SelectEarly(next.Slot), p.Network.Protocol)
+	subs, ok := p.log.Pool.Reorder(e.subs, p.mempool.SelectEarly(next.Slot))
 	if !ok || chain.CountPayments(subs) < planned+p.least || !p.expect(next.Slot, subs) {
 		return env.Never
 	}
@@ -122,7 +122,7 @@ func (p *planner) announce(readsPlans func(chain.Validator) bool) {
 // honour returns the sub-blocks for our next partial block, given those that are chosen at its beat. It puts our plan first if it can.
 func (p *planner) honour(slot chain.Slot, chosen []*chain.SubBlock) []*chain.SubBlock {
 	if e := &p.expected; e.own && e.parent == p.log.Head().Hash && e.slot == slot && !p.health.Congested() {
-		if subs, ok := p.log.Pool.Reorder(e.subs, chosen, p.Network.Protocol); ok && p.log.MayHold(slot, subs) {
+		if subs, ok := p.log.Pool.Reorder(e.subs, chosen); ok && p.log.MayHold(slot, subs) {
 			return subs
 		}
 	}

@@ -268,8 +268,6 @@ func (p *Pool) Deadline(marks []chain.Mark, first, last chain.Slot) chain.Slot {
 type Selection struct {
 	Slot   chain.Slot
 	Closes bool
-	// Version sets the most that it may hold.
-	Version chain.Protocol
 	// Enough is how many payments it should hold, if more are waiting.
 	Enough int
 	// Withhold, if set, keeps a sub-block and those after it out. It is told if this is their last chance.
@@ -283,10 +281,7 @@ func (s *Selection) lastChanceOf(sub *chain.SubBlock) bool { return s.Closes && 
 // room is what a partial block can still take. Its bytes are bounded because a node that is behind fetches it in one message.
 type room struct{ subBlocks, payments, bytes int }
 
-func roomIn(version chain.Protocol) room {
-	payments := version.Rules().PartialPayments
-	return room{chain.MaxPartialSubBlocks, payments, payments * chain.BytesPerPayment}
-}
+var wholeRoom = room{chain.MaxPartialSubBlocks, chain.ProposedPayments, chain.ProposedPayments * chain.BytesPerPayment}
 
 // take reports whether a sub-block fits, and if so counts it.
 func (r *room) take(s sizes) bool {
@@ -313,7 +308,7 @@ func (p *Pool) Select(marks []chain.Mark, s Selection, now time.Duration) (chose
 			queues = append(queues, queue{subs: subs})
 		}
 	}
-	for room, total := roomIn(s.Version), 0; len(queues) > 0; {
+	for room, total := wholeRoom, 0; len(queues) > 0; {
 		least := 0
 		for i := range queues {
 			if queues[i].taken < queues[least].taken {
@@ -337,7 +332,7 @@ func (p *Pool) Select(marks []chain.Mark, s Selection, now time.Duration) (chose
 
 // Reorder returns what Select has chosen, with some sub-blocks that were chosen earlier put first. It keeps all of both,
 // so no lane gets less than its turns gave it. It fails if that would skip a sub-block, or be more than a partial block can carry.
-func (p *Pool) Reorder(first, chosen []*chain.SubBlock, version chain.Protocol) (all []*chain.SubBlock, ok bool) {
+func (p *Pool) Reorder(first, chosen []*chain.SubBlock) (all []*chain.SubBlock, ok bool) {
 	var marks [chain.MaxValidators]chain.Mark
 	isFirst := make(map[*chain.SubBlock]bool, len(first))
 	for _, sub := range first {
@@ -351,7 +346,7 @@ func (p *Pool) Reorder(first, chosen []*chain.SubBlock, version chain.Protocol) 
 			return nil, false
 		}
 	}
-	room := roomIn(version)
+	room := wholeRoom
 	for _, sub := range all {
 		if !room.take(p.bodyOf(sub).sizes) {
 			return nil, false

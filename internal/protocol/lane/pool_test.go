@@ -46,7 +46,7 @@ func TestSelectionWithinALane(t *testing.T) {
 			pool.Add(v, time.Second)
 		}
 		var got []chain.Mark
-		for _, chosen := range pool.Select([]chain.Mark{mark(1, 2)}, Selection{Version: chain.LatestProtocol, Slot: now, Enough: chain.MaxPartialPayments}, time.Second+test.waited) {
+		for _, chosen := range pool.Select([]chain.Mark{mark(1, 2)}, Selection{Slot: now, Enough: chain.ProposedPayments}, time.Second+test.waited) {
 			got = append(got, chosen.Mark)
 		}
 		if fmt.Sprint(got) != test.want {
@@ -56,7 +56,7 @@ func TestSelectionWithinALane(t *testing.T) {
 }
 
 func TestAnEqualShareIsAFloorAndNoCap(t *testing.T) {
-	const all, size = chain.MaxPartialPayments, 256
+	const all, size = chain.ProposedPayments, 256
 	for _, test := range []struct{ offered, want [4]int }{
 		{[4]int{2 * all}, [4]int{all}},
 		{[4]int{2 * all, size, size, size}, [4]int{all - 3*size, size, size, size}},
@@ -70,7 +70,7 @@ func TestAnEqualShareIsAFloorAndNoCap(t *testing.T) {
 			}
 		}
 		var got [4]int
-		for _, sub := range pool.Select(make([]chain.Mark, 4), Selection{Version: chain.LatestProtocol, Slot: now, Enough: chain.MaxPartialPayments}, 0) {
+		for _, sub := range pool.Select(make([]chain.Mark, 4), Selection{Slot: now, Enough: chain.ProposedPayments}, 0) {
 			got[sub.Lane] += len(sub.Payments)
 		}
 		if got != test.want {
@@ -86,7 +86,7 @@ func TestManySmallSubBlocksFitAPartialBlockAndCrowdOutNobody(t *testing.T) {
 	}
 	other := subBlock(1, mark(1, 1), now, 100)
 	pool.Add(other, 0)
-	if chosen := pool.Select(make([]chain.Mark, 2), Selection{Version: chain.LatestProtocol, Slot: now, Enough: chain.MaxPartialPayments}, 0); len(chosen) != chain.MaxPartialSubBlocks || !slices.Contains(chosen, other.sub) {
+	if chosen := pool.Select(make([]chain.Mark, 2), Selection{Slot: now, Enough: chain.ProposedPayments}, 0); len(chosen) != chain.MaxPartialSubBlocks || !slices.Contains(chosen, other.sub) {
 		t.Errorf("chose %d sub-blocks, or not the other lane's", len(chosen))
 	}
 }
@@ -146,7 +146,7 @@ func TestAGapIsWaitedForWhileItIsBeingCheckedButNotAtTheCostOfWhatFollows(t *tes
 		pool := NewPool(1)
 		pool.Coming = func(_ chain.Validator, m chain.Mark) bool { return m == mark(1, 3) }
 		pool.Add(subBlock(0, mark(1, 9), test.lastSlot, 1), 0)
-		if chosen := pool.Select([]chain.Mark{mark(1, 2)}, Selection{Version: chain.LatestProtocol, Slot: now, Closes: test.closes, Enough: chain.MaxPartialPayments}, 2*gapPatience); len(chosen) != test.want {
+		if chosen := pool.Select([]chain.Mark{mark(1, 2)}, Selection{Slot: now, Closes: test.closes, Enough: chain.ProposedPayments}, 2*gapPatience); len(chosen) != test.want {
 			t.Errorf("%+v: %d are chosen", test, len(chosen))
 		}
 	}
@@ -158,7 +158,7 @@ func TestBeyondEnoughPaymentsOnlyALastChanceIsTaken(t *testing.T) {
 		pool.Add(subBlock(0, mark(1, uint64(i+1)), lastSlot, 10), 0)
 	}
 	for closes, want := range map[bool]int{false: 2, true: 3} {
-		if chosen := pool.Select(make([]chain.Mark, 1), Selection{Version: chain.LatestProtocol, Slot: now, Closes: closes, Enough: 15}, 0); len(chosen) != want {
+		if chosen := pool.Select(make([]chain.Mark, 1), Selection{Slot: now, Closes: closes, Enough: 15}, 0); len(chosen) != want {
 			t.Errorf("closing %v: got %d sub-blocks, want %d", closes, len(chosen), want)
 		}
 	}
@@ -172,7 +172,7 @@ func TestAWithheldSubBlockHoldsUpTheRestOfItsLaneAndNoOther(t *testing.T) {
 		pool.Add(subBlock(1, mark(1, number+1), now, 1), 0)
 	}
 	var got [2][]uint64
-	for _, sub := range pool.Select(make([]chain.Mark, 2), Selection{Version: chain.LatestProtocol, Slot: now, Enough: chain.MaxPartialPayments, Withhold: withhold}, gapPatience) {
+	for _, sub := range pool.Select(make([]chain.Mark, 2), Selection{Slot: now, Enough: chain.ProposedPayments, Withhold: withhold}, gapPatience) {
 		got[sub.Lane] = append(got[sub.Lane], sub.Mark.Number)
 	}
 	if fmt.Sprint(got) != "[[1] [1 2 3]]" {
@@ -193,7 +193,7 @@ func TestWithholdIsToldOfALastChanceAndNotAskedAboutWhatHasLapsed(t *testing.T) 
 			return true
 		}
 		pool.Add(subBlock(0, mark(1, 1), test.lastSlot, 1), 0)
-		if chosen := pool.Select(make([]chain.Mark, 1), Selection{Version: chain.LatestProtocol, Slot: now, Closes: test.closes, Enough: chain.MaxPartialPayments, Withhold: withhold}, 0); len(chosen) > 0 || !slices.Equal(told, test.want) {
+		if chosen := pool.Select(make([]chain.Mark, 1), Selection{Slot: now, Closes: test.closes, Enough: chain.ProposedPayments, Withhold: withhold}, 0); len(chosen) > 0 || !slices.Equal(told, test.want) {
 			t.Errorf("%+v: it was told %v, and %d are chosen", test, told, len(chosen))
 		}
 	}
@@ -204,7 +204,7 @@ func TestAGapInALiveLaneIsWaitedForUntilTheLastChance(t *testing.T) {
 	pool := NewPool(1)
 	pool.Add(subBlock(0, mark(1, 3), now, 1), 0)
 	for closes, want := range map[bool]int{false: 0, true: 1} {
-		s := Selection{Version: chain.LatestProtocol, Slot: now, Closes: closes, Enough: 100, MayCome: func(chain.Validator) bool { return true }}
+		s := Selection{Slot: now, Closes: closes, Enough: 100, MayCome: func(chain.Validator) bool { return true }}
 		if chosen := pool.Select([]chain.Mark{mark(1, 1)}, s, 2*gapPatience); len(chosen) != want {
 			t.Errorf("closes is %v, and %d are chosen", closes, len(chosen))
 		}
@@ -243,19 +243,18 @@ func TestAPartialBlockOfTheLargestPaymentsFitsInOneMessage(t *testing.T) {
 	}
 	payment.Endorse(endorsement, chain.NewKey([32]byte{}))
 	pool, payments := NewPool(1), slices.Repeat([]chain.Payment{payment}, chain.MaxSubBlockPayments)
-	for number := range uint64(chain.MaxPartialPayments / chain.MaxSubBlockPayments) {
+	for number := range uint64(chain.ProposedPayments / chain.MaxSubBlockPayments) {
 		v := subBlock(0, mark(1, number+1), now, 0)
 		v.sub.Payments = payments
 		pool.Add(v, 0)
 	}
-	for version, most := range map[chain.Protocol]int{4: 16 << 20, 5: 64 << 20} {
-		chosen := pool.Select(make([]chain.Mark, 1), Selection{Version: version, Slot: now, Closes: true, Enough: chain.MaxPartialPayments}, 0)
-		if size := len(chosen) * len(chosen[0].Append(nil)); size > most || size < most*9/10 {
-			t.Errorf("in version %d it has %d sub-blocks, of %d bytes", version, len(chosen), size)
-		}
-		if _, ok := pool.Reorder(chosen, []*chain.SubBlock{pool.Get(chain.Ref{Mark: mark(1, uint64(len(chosen)+1))})}, version); ok {
-			t.Errorf("in version %d one more fits if the others were chosen early", version)
-		}
+	const most = 16 << 20
+	chosen := pool.Select(make([]chain.Mark, 1), Selection{Slot: now, Closes: true, Enough: chain.ProposedPayments}, 0)
+	if size := len(chosen) * len(chosen[0].Append(nil)); size > most || size < most*9/10 {
+		t.Errorf("it has %d sub-blocks, of %d bytes", len(chosen), size)
+	}
+	if _, ok := pool.Reorder(chosen, []*chain.SubBlock{pool.Get(chain.Ref{Mark: mark(1, uint64(len(chosen)+1))})}); ok {
+		t.Error("one more fits if the others were chosen early")
 	}
 }
 
@@ -275,7 +274,7 @@ func TestAPackedSubBlockIsServedWhole(t *testing.T) {
 }
 
 func TestWhatWasChosenEarlyGoesFirstAndCrowdsOutNobody(t *testing.T) {
-	const size, full = 256, chain.MaxPartialPayments / 256
+	const size, full = 256, chain.ProposedPayments / 256
 	for name, test := range map[string]struct {
 		// early and late are the sub-blocks of a busy lane and of another, and want what each gets. It is zero if the early ones must give way.
 		early, late, enough int
@@ -291,10 +290,10 @@ func TestWhatWasChosenEarlyGoesFirstAndCrowdsOutNobody(t *testing.T) {
 			for number := range uint64(arrived) {
 				pool.Add(subBlock(lane, mark(1, number+1), now, size), 0)
 			}
-			return pool.Select(marks, Selection{Version: chain.LatestProtocol, Slot: now, Enough: test.enough * size}, 0)
+			return pool.Select(marks, Selection{Slot: now, Enough: test.enough * size}, 0)
 		}
 		early := choose(0, test.early)
-		all, ok := pool.Reorder(early, choose(1, test.late), chain.LatestProtocol)
+		all, ok := pool.Reorder(early, choose(1, test.late))
 		var got [2]int
 		for _, sub := range all {
 			got[sub.Lane]++
@@ -307,7 +306,7 @@ func TestWhatWasChosenEarlyGoesFirstAndCrowdsOutNobody(t *testing.T) {
 
 func TestWhatWasChosenEarlyGivesWayToASubBlockThatItSkipped(t *testing.T) {
 	pool, first, second := NewPool(1), subBlock(0, mark(1, 1), now, 1).sub, subBlock(0, mark(1, 2), now, 1).sub
-	if _, ok := pool.Reorder([]*chain.SubBlock{second}, []*chain.SubBlock{first, second}, chain.LatestProtocol); ok {
+	if _, ok := pool.Reorder([]*chain.SubBlock{second}, []*chain.SubBlock{first, second}); ok {
 		t.Error("the first was dropped")
 	}
 }

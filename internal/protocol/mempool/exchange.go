@@ -19,8 +19,6 @@ const (
 	guessedSubBlocks, guessInterval = 16, 80 * time.Millisecond
 	// A request for a sub-block that we do not have yet is kept for deferTime, and at most maxDeferred of them.
 	deferTime, maxDeferred = 150 * time.Millisecond, 512
-	// From delegateFrom payments a second, a lane's seven copies would take 450 Mbit/s. It then leaves most of them to a deputy.
-	delegateFrom = 50_000
 )
 
 // An exchange sends our lane's sub-blocks, fetches those of other lanes that went missing, and serves the same to others.
@@ -149,17 +147,15 @@ func (x *exchange) push(sub *chain.SubBlock, roles []spread.Role, budget spread.
 	if x.Network.Protocol.Rules().KnowsHints {
 		plain = sub.AppendHints(plain)
 	}
-	routes := x.router.Routes(x.Now, roles, budget)
-	for _, route := range routes {
+	for _, route := range x.router.Routes(x.Now, roles, budget) {
+		message := plain
+		if len(route.Onward) > 0 {
+			message = EncodeRelayed(route.Onward, plain)
+		}
 		for _, to := range route.Onward {
 			detour = max(detour, x.router.Detour(x.Self, route.To, to))
 		}
-	}
-	if own, _ := x.health.SendingRates(0); own >= delegateFrom && x.Network.Protocol.Rules().KnowsDeputies {
-		routes = x.router.Delegate(routes, roles)
-	}
-	for _, route := range routes {
-		x.Send(route.To, wire.Push, EncodeFor(route, plain))
+		x.Send(route.To, wire.Push, message)
 	}
 	return detour
 }

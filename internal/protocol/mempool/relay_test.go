@@ -5,21 +5,13 @@ import (
 
 	"kestrel/chain"
 	"kestrel/internal/lab/chaintest"
-	"kestrel/internal/protocol/spread"
 	"kestrel/internal/protocol/wire"
 )
 
-// addressees counts those that messages are for, at once or through a relay.
+// addressees counts the messages to each validator.
 type addressees map[chain.Validator]int
 
-func (a addressees) Send(to chain.Validator, _ wire.Class, message []byte) {
-	if a[to]++; IsForRelay(message) {
-		routes, _, _ := unwrap(message)
-		for _, route := range routes {
-			a[route.To]++
-		}
-	}
-}
+func (a addressees) Send(to chain.Validator, _ wire.Class, _ []byte) { a[to]++ }
 
 func FuzzRelay(f *testing.F) {
 	n := chaintest.NewNetwork(6, 2, 0)
@@ -27,7 +19,7 @@ func FuzzRelay(f *testing.F) {
 	sub := &chain.SubBlock{Chain: network.ID, Mark: chain.Mark{Epoch: 1, Number: 1}, Payments: []chain.Payment{n.Purchase(0, 1, 1).Sign(network.ID, 0, 1, n.AccountKeys[0])}}
 	sub.Sign(n.ValidatorKeys[0])
 	f.Add(EncodeRelayed([]chain.Validator{2, 2, 1, 9}, EncodeSubBlock(sub)))
-	f.Add(EncodeFor(spread.Route{Onward: []chain.Validator{2}, Delegated: []spread.Route{{To: 3, Onward: []chain.Validator{4, 2, 9}}, {To: 5}}}, EncodeSubBlock(sub)))
+	f.Add(EncodeRelayed([]chain.Validator{2, 2, 5, 9}, EncodeSubBlock(sub)))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if !IsForRelay(data) {
 			return

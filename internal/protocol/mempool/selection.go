@@ -35,7 +35,7 @@ func (m *Mempool) SelectEarly(slot chain.Slot) []*chain.SubBlock {
 }
 
 // EarlyRoom returns how many payments to choose before the beat. It leaves some room for the lanes that have yet to be heard.
-func (m *Mempool) EarlyRoom() int { return min(m.partialRoom()*3/4, m.mostPayments()*7/8) }
+func (m *Mempool) EarlyRoom() int { return min(m.partialRoom()*3/4, chain.ProposedPayments*7/8) }
 
 func (m *Mempool) choose(slot chain.Slot, closes bool, enough int) []*chain.SubBlock {
 	// At their last chance, validators may lack as many payments as the links carry in about a beat.
@@ -51,7 +51,7 @@ func (m *Mempool) choose(slot chain.Slot, closes bool, enough int) []*chain.SubB
 		return false
 	}
 	mayCome := func(owner chain.Validator) bool { return m.health.Peers[owner].Live || m.health.Congested() }
-	selection := lane.Selection{Slot: slot, Closes: closes, Version: m.Network.Protocol, Enough: enough, Withhold: withhold, MayCome: mayCome}
+	selection := lane.Selection{Slot: slot, Closes: closes, Enough: enough, Withhold: withhold, MayCome: mayCome}
 	return m.pool.Select(m.log.Head().Marks, selection, m.Now)
 }
 
@@ -83,12 +83,10 @@ func (s shortfalls) add(holders spread.Set, payments, spare, needed int) bool {
 // while it executes one, and the proposer does that before anyone else can start. So a large one would silence all in turn.
 func (m *Mempool) partialRoom() int {
 	if m.health.Speed() == 0 {
-		return m.mostPayments()
+		return chain.ProposedPayments
 	}
 	return int(m.health.Speed() * longestPartial.Seconds())
 }
-
-func (m *Mempool) mostPayments() int { return m.Network.Protocol.Rules().PartialPayments }
 
 // AwaitsDueSubBlocks reports whether to keep a block open, because sub-blocks for which it is the last chance are still
 // on their way. That delays everyone, so it is only for when all links are full, and not for one lane's thin link.

@@ -25,8 +25,6 @@ const (
 	regionWidth = detourSlack
 	// A lane with up to quietLane payments a second costs little, however many copies it sends. Without relays, none can fail it.
 	quietLane = 100
-	// leastDelegated is the fewest copies that are worth a deputy's hop.
-	leastDelegated = 3
 	// regroupInterval is the least time between two calculations of the groups.
 	regroupInterval = time.Second
 )
@@ -69,8 +67,6 @@ type Route struct {
 	To chain.Validator
 	// Onward are those that the addressee is to pass it to.
 	Onward []chain.Validator
-	// Delegated are the copies that it is to send in the owner's place. It is then the owner's deputy.
-	Delegated []Route
 }
 
 // A Router sorts the other validators into groups of neighbours. The owner sends a sub-block to one member of each
@@ -167,34 +163,11 @@ func (r *Router) Routes(now time.Duration, roles []Role, budget Budget) (routes 
 		for _, part := range partOffLimping(members, roles) {
 			if len(part) > 0 {
 				at := slices.Index(part, r.chooseRelay(part, roles))
-				routes = append(routes, Route{To: part[at], Onward: slices.Concat(part[at+1:], part[:at])})
+				routes = append(routes, Route{part[at], slices.Concat(part[at+1:], part[:at])})
 			}
 		}
 	}
 	return routes
-}
-
-// Delegate leaves all but the proposers' copies to a deputy: one of the relays that are close to us, in turn. It returns
-// the routes as they are if none is able, or too little would be saved.
-func (r *Router) Delegate(routes []Route, roles []Role) []Route {
-	var direct, near, far []Route
-	for _, route := range routes {
-		switch {
-		case roles[route.To] == Proposer:
-			direct = append(direct, route)
-		case roles[route.To] == Relay && r.between(int(r.self), int(route.To)) <= regionWidth:
-			near = append(near, route)
-		default:
-			far = append(far, route)
-		}
-	}
-	if len(near) == 0 || len(near)+len(far) < leastDelegated {
-		return routes
-	}
-	at := r.turn / MaxGroup % len(near) // Meanwhile its group has had a round of relays.
-	deputy := near[at]
-	deputy.Delegated = slices.Concat(far, near[:at], near[at+1:])
-	return append(direct, deputy)
 }
 
 // partOffLimping has the members that limp relay for each other, if they are over a third of a group. The rest would otherwise fill their links with those turns.

@@ -44,17 +44,7 @@ func TestEveryValidatorThatIsThereGetsExactlyOneCopy(t *testing.T) {
 		roles := rapid.SliceOfN(rapid.SampledFrom([]Role{Absent, Laggard, Limping, Limping, Listener, Relay, Relay, Proposer}), len(places), len(places)).Draw(t, "roles")
 		roles[0] = Absent
 		got := make([]int, len(places))
-		r := routerAt(places)
-		routes := r.Routes(0, roles, Budget{rapid.IntRange(0, 50).Draw(t, "copies"), rapid.Bool().Draw(t, "one per region")})
-		if rapid.Bool().Draw(t, "with a deputy") {
-			routes = r.Delegate(routes, roles)
-		}
-		for _, route := range routes {
-			if routes = append(routes, route.Delegated...); len(route.Delegated) > 0 && (roles[route.To] != Relay || r.InDistantRegion(route.To)) {
-				t.Fatalf("the deputy is %v, with the roles %v", route, roles)
-			}
-		}
-		for _, route := range routes {
+		for _, route := range routerAt(places).Routes(0, roles, Budget{rapid.IntRange(0, 50).Draw(t, "copies"), rapid.Bool().Draw(t, "one per region")}) {
 			if got[route.To]++; len(route.Onward) >= MaxGroup {
 				t.Fatalf("%v is too large a group", route)
 			}
