@@ -66,9 +66,6 @@ const (
 	CodePruned
 	CodeNotFound
 	CodeUnsettled
-	// CodeScreened means that the lane's operator does not carry this payment, and CodeScreeningFailed that it cannot tell just now.
-	CodeScreened
-	CodeScreeningFailed
 )
 
 // The client has met a limit.
@@ -143,8 +140,6 @@ var Kinds = map[Code]Kind{
 	CodePruned:               {"pruned", RetryElsewhere},
 	CodeNotFound:             {"not_found", RetryLater},
 	CodeUnsettled:            {"unsettled", RetryLater},
-	CodeScreened:             {"screened", RetryElsewhere},
-	CodeScreeningFailed:      {"screening_failed", RetryElsewhere},
 	CodeRateLimited:          {"rate_limited", RetryLater},
 	CodeTooManyConnections:   {"too_many_connections", RetryElsewhere},
 	CodeTooManySubscriptions: {"too_many_subscriptions", RetryElsewhere},

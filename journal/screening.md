@@ -2,6 +2,8 @@
 
 > Area: clients. Keeping payments out of one's own lane: where the check sits, and what a dead service does.
 
+**Removed.** It made the promise that lanes refuse nothing valid depend on each operator, and no release had it. The commit 41c14f0e has the code.
+
 **The problem.** A processor's validator signed whatever other nodes forwarded to its lane. A trial showed that a proxy in front of it saw none of those payments.
 
 **Where the check sits.** These were weighed, and only the last was built.

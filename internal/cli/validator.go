@@ -42,7 +42,6 @@ type validatorCommand struct {
 	RecordDir     string        `placeholder:"DIR" help:"Where a validator without an anchor notes how far it has locked and pledged, so that the chain is never resumed from less. It must lie outside the data folder, outlive it, and never be restored with it (default: the key's folder)."`
 	ClockDrift    uint32        `placeholder:"PPM" help:"How fast chain time may drift towards the wall clocks, in parts per million, up to 50000. The chain uses the highest that a majority sets. Raise it only to mend a wrong chain time (default: 500)."`
 	MaxClockJump  time.Duration `placeholder:"DURATION" help:"How far beyond its last block the chain may resume, when all validators have stopped and only the wall clocks can tell the time (default: 24h)."`
-	screenFlags
 	trustFlags
 	nodeFlags
 }
@@ -72,10 +71,6 @@ func (c *validatorCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return wrongSettings(err)
 	}
-	screening, err := c.screen(&c.caFlags)
-	if err != nil {
-		return wrongSettings(err)
-	}
 	recordDir := cmp.Or(c.RecordDir, filepath.Dir(c.Key))
 	if err := errors.Join(checkOutside("--record-dir", recordDir, c.Data), checkOutside("--runtime-dir", cmp.Or(c.RuntimeDir, validator.DefaultRuntimeDir()), c.Data)); err != nil {
 		return exitError{err, exitSettings}
@@ -88,7 +83,7 @@ func (c *validatorCommand) Run(ctx context.Context) error {
 		return validator.Run(ctx, validator.Config{
 			Settings: s, Key: key, Join: c.Join, NextKey: nextKey(keyfile.Next(c.Key), s.Log), PeerListen: c.PeerListen, Peers: c.Peers, RuntimeDir: cmp.Or(c.RuntimeDir, validator.DefaultRuntimeDir()),
 			RecordPrefix: filepath.Join(recordDir, filepath.Base(c.Key)), ClockDrift: chaintime.PPM(c.ClockDrift), MaxClockJump: c.MaxClockJump,
-			Anchor: c.Anchor, KeyFile: c.Key, AllowNoAnchor: c.AllowNoAnchor, Exposed: exposed, Screen: screening,
+			Anchor: c.Anchor, KeyFile: c.Key, AllowNoAnchor: c.AllowNoAnchor, Exposed: exposed,
 			Archives: c.Archives, PruneCopies: int(c.PruneCopies), ArchiveCredentials: credentials, MayBegin: func() error { return s.Genesis.CheckBeginning(c.Genesis) },
 		})
 	})

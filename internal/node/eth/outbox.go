@@ -60,7 +60,6 @@ type sent struct {
 	refused bool
 	// asked says that a client has asked for its receipt since it was last given the hash.
 	asked atomic.Bool
-	way   detour
 }
 
 // openSends are this node's sends of one transfer.
@@ -301,7 +300,7 @@ func (s *Service) Run(ctx context.Context) {
 		slices.SortFunc(dropped, func(a, b *sent) int { return cmp.Compare(a.Nonce, b.Nonce) })
 		for _, transfer := range dropped {
 			// Whatever the answer, the next review sees what came of it.
-			s.submit(transfer.Payment, &transfer.way, func(_ api.Acceptance, refusal *api.Error) { s.outbox.noteAnswer(transfer, refusal) })
+			s.submit(transfer.Payment, func(_ api.Acceptance, refusal *api.Error) { s.outbox.noteAnswer(transfer, refusal) })
 		}
 	}
 }

@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -144,7 +142,6 @@ func (s *Service) adopt(payment *chain.Payment) {
 // lane nearly always keeps their order. If not, the lane refuses this one, and it follows the other again: go-back-N.
 func (s *Service) deliver(ctx context.Context, payment *chain.Payment) error {
 	var reached uint64
-	var way detour
 	refusal := api.Refusef(api.CodeNonceTooHigh, "nonce too high: the payer's earlier transfers did not execute in time")
 	doubtful, patience := false, time.NewTimer(holdFor)
 	defer patience.Stop()
@@ -158,7 +155,7 @@ func (s *Service) deliver(ctx context.Context, payment *chain.Payment) error {
 		}
 		// The last offer is made even out of turn: the lane may know better, and if not it words the refusal.
 		if last || !exists || payment.Nonce <= payer.Nonce || follows && payment.Nonce < payer.Nonce+lane.MaxTransfersAhead {
-			if refusal = s.offer(ctx, payment, &way); refusal == nil {
+			if refusal = s.offer(ctx, payment); refusal == nil {
 				return nil
 			}
 			doubtful = doubtful || refusal.Data.Scope == ""
@@ -239,11 +236,11 @@ func refused(refusal *api.Error) error {
 	return errors.New(refusal.Message)
 }
 
-// offer submits a transfer, and puts it in the outbox if it is accepted.
-func (s *Service) offer(ctx context.Context, payment *chain.Payment, way *detour) *api.Error {
+// offer submits a transfer to the nearest lane, and puts it in the outbox if it is accepted.
+func (s *Service) offer(ctx context.Context, payment *chain.Payment) *api.Error {
 	answered := make(chan *api.Error, 1)
 	s.outbox.beginSend(payment)
-	s.submit(payment, way, func(acceptance api.Acceptance, refusal *api.Error) {
+	s.submit(payment, func(acceptance api.Acceptance, refusal *api.Error) {
 		if refusal == nil {
 			s.outbox.add(payment, acceptance.LastSlot, time.Now())
 		}
@@ -259,34 +256,12 @@ func (s *Service) offer(ctx context.Context, payment *chain.Payment, way *detour
 	}
 }
 
-// A detour counts the lanes that a transfer has left behind, from the nearest on. An Ethereum wallet cannot choose another lane, so its node does.
-type detour struct{ steps atomic.Uint32 }
-
-func (d *detour) laneFrom(nearest chain.Validator, network *chain.Network) chain.Validator {
-	steps := int(d.steps.Load())
-	if steps == 0 {
-		return nearest
-	}
-	lanes := network.Voters()
-	at, _ := slices.BinarySearch(lanes, nearest)
-	return lanes[(at+steps)%len(lanes)]
-}
-
-// note moves on from a lane that screens the transfer. After that it also passes lanes that are out of reach, which the nearest is only if the node is.
-func (d *detour) note(refusal *api.Error) {
-	if refusal != nil && (refusal.Code == api.CodeScreened || refusal.Code == api.CodeScreeningFailed || d.steps.Load() > 0 && refusal.Data.Retry == api.RetryElsewhere) {
-		d.steps.Add(1)
-	}
-}
-
 // submit makes a send that has been begun in the outbox.
-func (s *Service) submit(payment *chain.Payment, way *detour, reply func(api.Acceptance, *api.Error)) {
+func (s *Service) submit(payment *chain.Payment, reply func(api.Acceptance, *api.Error)) {
 	routed := *payment
-	nearest, _ := s.Health()
-	routed.Lane = way.laneFrom(nearest, s.Replica.Network())
+	routed.Lane, _ = s.Health()
 	s.Submit(&routed, func(acceptance api.Acceptance, refusal *api.Error) {
 		s.outbox.endSend(payment.Transfer.Hash, acceptance, refusal)
-		way.note(refusal)
 		reply(acceptance, refusal)
 	})
 }

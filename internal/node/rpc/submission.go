@@ -1,8 +1,6 @@
 package rpc
 
 import (
-	"slices"
-
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/node/eth"
@@ -90,5 +88,5 @@ func (s *submission) reword(refusal *api.Error) *api.Error {
 
 // isShortage reports whether a send was refused before its lane had looked at it.
 func isShortage(refusal *api.Error) bool {
-	return slices.Contains([]api.Code{api.CodeCutOff, api.CodeOverloaded, api.CodeScreened, api.CodeScreeningFailed}, refusal.Code)
+	return refusal.Code == api.CodeCutOff || refusal.Code == api.CodeOverloaded
 }

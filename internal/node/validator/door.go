@@ -6,7 +6,6 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
-	"kestrel/internal/node/screen"
 	"kestrel/internal/protocol/admission"
 	"kestrel/internal/protocol/health"
 	"kestrel/internal/protocol/lane"
@@ -25,12 +24,10 @@ type door struct {
 	admission.Door
 	*batcher[admission.Caller]
 	node *node
-	// gate is nil unless the operator screens the lane.
-	gate *screen.Gate
 }
 
 func newDoor(n *node) *door {
-	d := &door{node: n, gate: n.Screen.Open(n.daemon.Metrics, n.Log)}
+	d := &door{node: n}
 	d.batcher = newBatcher(maxAtDoor, doorLinger, d.verify)
 	d.Now, d.Check = n.coarse, func(c admission.Caller) bool { return d.add(c, c.Payment.Signatures()) }
 	return d
@@ -57,7 +54,7 @@ func (d *door) verify(batch *chain.Batch, callers []admission.Caller) {
 			d.Answer(callers[i], admission.Answer{Refusal: api.Refusef(api.CodeBadSignature, "the payer did not sign this payment")})
 		}
 	}
-	d.screen(signed)
+	d.offer(signed)
 }
 
 // offer has the loop give payments to the lane. If the loop is stuck, it refuses them instead.

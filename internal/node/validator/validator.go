@@ -25,7 +25,6 @@ import (
 	"kestrel/internal/node/parallel"
 	"kestrel/internal/node/relay"
 	"kestrel/internal/node/rpc"
-	"kestrel/internal/node/screen"
 	"kestrel/internal/protocol/admission"
 	"kestrel/internal/protocol/chaintime"
 	"kestrel/internal/protocol/consensus"
@@ -70,8 +69,6 @@ type Config struct {
 	RuntimeDir string
 	// RecordPrefix begins the names of the files in which a validator without an anchor notes how far it has locked and pledged. It is outside the data folder, or empty for none.
 	RecordPrefix string
-	// Screen keeps payments out of this validator's lane.
-	Screen screen.Screen
 	// Clock is the operating system's if it is nil.
 	Clock HostClock
 }
@@ -301,7 +298,6 @@ func (n *node) run(ctx, stop context.Context, group *errgroup.Group) (err error)
 	group.Go(func() error { n.chores.Run(ctx); return nil })
 	group.Go(func() error { n.speculation.run(ctx, n.steady); return nil })
 	group.Go(func() error { n.door.run(ctx); return nil })
-	group.Go(func() error { n.door.gate.Run(ctx); return nil })
 	group.Go(func() error { n.pulse(ctx); return nil })
 	group.Go(func() error { n.stalls.run(ctx, n.steady); return nil })
 	group.Go(func() error { n.forward.run(ctx); return nil })

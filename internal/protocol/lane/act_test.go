@@ -43,7 +43,7 @@ func TestALyingLaneCannotFillAPartialBlockWithActs(t *testing.T) {
 		sub.Sign(n.ValidatorKeys[0])
 		pool.Add(lane.Recalled(sub), 0)
 	}
-	chosen := pool.Select(make([]chain.Mark, 1), lane.Selection{Version: chain.LatestProtocol, Slot: 100, Enough: chain.MaxPartialPayments}, 0)
+	chosen := pool.Select(make([]chain.Mark, 1), lane.Selection{Slot: 100, Enough: chain.ProposedPayments}, 0)
 	if want := chain.MaxLaneActBytes / payment.Act.Size(); len(chosen) != want {
 		t.Errorf("%d acts were chosen, want %d", len(chosen), want)
 	}

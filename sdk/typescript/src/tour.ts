@@ -212,7 +212,7 @@ export class Tour {
       pause = this.#findOpenLane(now);
     } else {
       // It visits every node in turn, so that none can hide a receipt.
-      if (refusal?.reason !== "pruned" && refusal?.reason !== "screened") advisor.suspect(this.node, now);
+      if (refusal?.reason !== "pruned") advisor.suspect(this.node, now);
       this.node = (this.node + 1) % count;
     }
     if (this.failures % count === 0) {

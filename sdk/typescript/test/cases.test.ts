@@ -19,8 +19,6 @@ const RETRY: Record<string, string> = {
   expiry_too_far: "later",
   rate_limited: "later",
   cut_off: "elsewhere",
-  screened: "elsewhere",
-  screening_failed: "elsewhere",
   bad_signature: "never",
   no_such_lane: "never",
 };

@@ -61,7 +61,7 @@ final class RetryPolicy {
       node = hasTriedAll() ? advisor.nextOpen(node) : advisor.best(node);
       if (advisor.isShut(node)) pause = LEAST_PAUSE << Math.min(shutOut++, 4);
     } else { // It visits every node in turn, so that none can hide a receipt.
-      if (!failure.reason.equals("pruned") && !failure.reason.equals("screened")) advisor.suspect(node, Advisor.SILENT);
+      if (!failure.reason.equals("pruned")) advisor.suspect(node, Advisor.SILENT);
       node = (node + 1) % advisor.count;
     }
     resent = true;
