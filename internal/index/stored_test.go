@@ -15,9 +15,9 @@ import (
 	"kestrel/internal/node/rpc"
 )
 
-// writeStoredChain writes the chain that commit 01de7036 had followed when it left the database in testdata/0.3.0.zip.
-func (f *fixture) writeStoredChain() {
-	f.Cluster = rpctest.StartIn(4, f.memory, 1, rpc.Limits{})
+// writeStoredChain writes the chain that the commits 01de7036 and 43d903e4 had followed when they left the databases in testdata/0.3.0.zip and 0.4.0.zip.
+func (f *fixture) writeStoredChain(version chain.Protocol) {
+	f.Cluster = rpctest.StartIn(version, f.memory, 1, rpc.Limits{})
 	f.node, f.Slot = f.Nodes[0], 3_400_000_000
 	f.t.Cleanup(f.Close)
 	for range 10 {
@@ -29,18 +29,25 @@ func (f *fixture) writeStoredChain() {
 	}
 }
 
-func TestTheDatabaseOfThePreviousReleaseOpensWholeAndFollowsTheSwitch(t *testing.T) {
-	memnet.Test(t, func(t *testing.T) {
-		f, zipped := newFixture(t, "sqlite", memnet.New()), must(zip.OpenReader("testdata/0.3.0.zip"))
+func TestTheDatabasesOfEarlierReleasesOpenWholeAndGoOn(t *testing.T) {
+	openStored(t, "0.3.0", 4)
+	openStored(t, "0.4.0", 5)
+}
+
+func openStored(t *testing.T, release string, version chain.Protocol) {
+	memnet.Run(t, release, func(t *testing.T) {
+		f, zipped := newFixture(t, "sqlite", memnet.New()), must(zip.OpenReader("testdata/"+release+".zip"))
 		must(0, errors.Join(os.CopyFS(filepath.Dir(f.source), zipped), zipped.Close()))
-		f.writeStoredChain()
+		f.writeStoredChain(version)
 		var stored int
 		if must(0, f.sql().QueryRow("SELECT count(*) FROM payments").Scan(&stored)); stored != len(f.payments()) {
 			t.Fatalf("the database has %d payments", stored)
 		}
 		f.Slot = chain.SlotAt(time.Now())
-		f.node.FinalizeActs(f.Act(0, &chain.SetValidators{NewEpoch: chain.NewEpoch{Epoch: 1, Protocol: chain.LatestProtocol}}))
-		f.node.EnterEpoch()
+		if version < chain.LatestProtocol {
+			f.node.FinalizeActs(f.Act(0, &chain.SetValidators{NewEpoch: chain.NewEpoch{Epoch: 1, Protocol: chain.LatestProtocol}}))
+			f.node.EnterEpoch()
+		}
 		f.node.Finalize(f.Purchase(0, 1, 3))
 		got := f.start().catchUp().list("/v1/accounts/%v/payments?outcome=any&order=asc", f.Address(1))
 		for i := range got {

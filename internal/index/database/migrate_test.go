@@ -2,6 +2,8 @@ package database
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"io/fs"
 	"os"
@@ -40,6 +42,22 @@ func TestAnOldSchemaIsUpgradedAndKeepsItsRows(t *testing.T) {
 				t.Errorf("got %+v and %v", progress, err)
 			}
 		})
+	}
+}
+
+// A database that has a migration never runs it again, so an edit would reach only new ones. Raise the count with each release.
+func TestNoReleasedMigrationIsEdited(t *testing.T) {
+	const released, want = 13, "71d231aa26932ab3ae72fdf0ca91c54b70cea99d8bf62bd45007478d90466572"
+	names, err := fs.Glob(migrations, "migrations/*.sql")
+	check(t, err)
+	all := sha256.New()
+	for _, name := range names[:released] {
+		text, err := migrations.ReadFile(name)
+		check(t, err)
+		all.Write(text)
+	}
+	if got := hex.EncodeToString(all.Sum(nil)); got != want {
+		t.Errorf("the first %d migrations have the hash %s. Put the change into a new one", released, got)
 	}
 }
 

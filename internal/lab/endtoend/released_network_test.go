@@ -18,7 +18,7 @@ import (
 var founders = []string{"v0", "v1", "v2", "v3", "v4"}
 
 // A releasedNetwork was set up by the previous release, and each of its processes may run either build.
-// It has the founders, the read nodes r0 and r1, and an index that follows r0. The load leaves r1 out, and the archive a0, which starts only on demand.
+// It has the founders, the read nodes r0 and r1, and an index that follows r0. The load leaves r1 out, and the archive a0 and the sliced node s0, which start only on demand.
 type releasedNetwork struct {
 	t             *testing.T
 	previous, dir string
@@ -40,7 +40,10 @@ func previousRelease(t *testing.T) string {
 }
 
 func startReleasedNetwork(t *testing.T) *releasedNetwork {
-	n := prepareNetwork(t, previousRelease(t))
+	return prepareNetwork(t, previousRelease(t)).begin()
+}
+
+func (n *releasedNetwork) begin() *releasedNetwork {
 	n.startAll()
 	n.await("", n.previous, "resume", "--first", "--data", "v0")
 	n.awaitAll()
@@ -51,7 +54,7 @@ func startReleasedNetwork(t *testing.T) *releasedNetwork {
 func prepareNetwork(t *testing.T, previous string) *releasedNetwork {
 	takeTurn(t)
 	n := &releasedNetwork{t: t, previous: previous, dir: t.TempDir(), addresses: map[string]string{}, running: map[string]*exec.Cmd{}}
-	names := append([]string{"r0", "r1", "a0", "index"}, founders...)
+	names := append([]string{"r0", "r1", "a0", "s0", "index"}, founders...)
 	claims := ports.From(0)
 	t.Cleanup(claims.Release)
 	for i, address := range must(claims.Addresses(len(names))) {
@@ -87,7 +90,7 @@ func prepareNetwork(t *testing.T, previous string) *releasedNetwork {
 
 func (n *releasedNetwork) startAll() {
 	for name := range n.addresses {
-		if name != "a0" {
+		if name != "a0" && name != "s0" {
 			n.start(name, n.previous)
 		}
 	}
@@ -147,7 +150,7 @@ func (n *releasedNetwork) await(words, build string, arguments ...string) {
 }
 
 func (n *releasedNetwork) start(name, build string) {
-	role := map[byte]string{'v': "validator", 'r': "reader", 'a': "reader", 'i': "index"}[name[0]]
+	role := map[byte]string{'v': "validator", 'r': "reader", 'a': "reader", 's': "sliced", 'i': "index"}[name[0]]
 	log := n.openLog(name)
 	defer log.Close()
 	c := n.command(build, role, "--config", name+".toml", "--listen", n.addresses[name])

@@ -19,11 +19,12 @@ import (
 	"kestrel/internal/state/store"
 )
 
-// testdata/0.2.0.zip and 0.3.0.zip hold what the commits 326af735 and 01de7036 wrote in three runs, on the chain that newStocked and payApart make:
+// testdata/0.2.0.zip, 0.3.0.zip and 0.4.0.zip hold what the commits 326af735, 01de7036 and 43d903e4 wrote in three runs, on the chain that newStocked and payApart make:
 // the folders of an archive and of a plain read node, and the archive's bucket.
 func TestWhatEarlierReleasesStoredOpensWhole(t *testing.T) {
 	t.Run("0.2.0", func(t *testing.T) { openStored(t, "0.2.0", 3, nil) })
 	t.Run("0.3.0", func(t *testing.T) { openStored(t, "0.3.0", 4, nil) })
+	t.Run("0.4.0", func(t *testing.T) { openStored(t, "0.4.0", 5, nil) })
 }
 
 func TestThePreviousReleasesBucketOpensWholeOnSeaweedFS(t *testing.T) {
