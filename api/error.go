@@ -162,6 +162,8 @@ type Detail struct {
 	RetryAfterMS int64  `json:"retry_after_ms,omitzero"`
 	// ChainFull, with CodeOverloaded, says that the validators are what is full, and not one link. Another lane would serve the purchase in place of one of its own.
 	ChainFull bool `json:"chain_full,omitzero"`
+	// Progress, if an act waits for work by the validators, grows while that goes on. It has no unit.
+	Progress uint64 `json:"progress,omitzero"`
 	// Refused says that this call's send had no effect, and that the node knows of no other that may have. Without it,
 	// the send may still take effect. It says nothing of copies of the payment that went other ways.
 	Refused bool `json:"refused,omitzero"`

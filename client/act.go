@@ -85,6 +85,7 @@ func NewAct(chainID chain.Hash, version uint64, deadline time.Time, change chain
 //     why a lane refuses it for now, or with [api.CodePruned] that no node in reach remembers so far back.
 //     Beside [chain.ErrActVersionUsed] it is no refusal of the act, and only says why its fate could not be read.
 //
+// If the context ends while the validators work towards accepting the act, the *api.Error has their Progress.
 // An act of an ended chain is not sent to its successor. The error says what became of it, and may also be [ErrLost].
 func (c *Client) Submit(ctx context.Context, act *chain.Act) (Receipt, error) {
 	return c.submit(ctx, act, chain.Final)
@@ -114,7 +115,7 @@ func (c *Client) submit(ctx context.Context, act *chain.Act, level chain.Level) 
 		if err := s.recover(ctx, err); err != nil && s.used {
 			return Receipt{}, fmt.Errorf("%w, and this client cannot learn by which act: %w", chain.ErrActVersionUsed, err)
 		} else if err != nil {
-			return Receipt{}, err
+			return Receipt{}, s.withProgress(ctx, err)
 		}
 	}
 }
@@ -171,6 +172,8 @@ type submission struct {
 	attempts, early int
 	// tookEffect has the nodes that say so without a receipt.
 	tookEffect quorum
+	// furthest is the refusal that has told of the most progress, or nil.
+	furthest *api.Error
 	// used says that some node has reported it used.
 	used bool
 	// grounds is the final receipt of whichever act has used the version, once that is proven.
@@ -192,6 +195,17 @@ func (s *submission) decided(err error) bool {
 	return errors.Is(err, chain.ErrActRepeated) || errors.Is(err, chain.ErrActSuperseded) || SafeToDraftAfresh(err)
 }
 
+// withProgress keeps the latest failure, which may be that of a node that is down, from hiding that the others get on.
+func (s *submission) withProgress(ctx context.Context, err error) error {
+	if ctx.Err() == nil || s.furthest == nil {
+		return err
+	}
+	if latest, ok := errors.AsType[*api.Error](err); ok && latest.Data.Progress > 0 {
+		err = ctx.Err()
+	}
+	return errors.Join(s.furthest, err)
+}
+
 func (s *submission) attempt(ctx context.Context) (Receipt, error) {
 	l, err := s.nodes.link(ctx, s.Node)
 	if err != nil {
@@ -211,6 +225,9 @@ func (s *submission) attempt(ctx context.Context) (Receipt, error) {
 		s.accepted = append(s.accepted, acceptedSend{payment.ID, payment.Lane})
 	}
 	refusal, refused := errors.AsType[*api.Error](err)
+	if refused && refusal.Data.Progress > 0 && (s.furthest == nil || refusal.Data.Progress > s.furthest.Data.Progress) {
+		s.furthest = refusal
+	}
 	switch {
 	case refused && refusal.Code == api.CodeActVersionUsed:
 		return s.fate(ctx, l)

@@ -116,7 +116,7 @@ func (c *actCombineCommand) Run(out io.Writer) error {
 
 type actSubmitCommand struct {
 	File    string        `arg:"" help:"The signed act's file."`
-	Timeout time.Duration `default:"1m" help:"When to stop trying (default: ${default})."`
+	Timeout time.Duration `default:"1m" help:"When to stop trying, unless the validators report progress (default: ${default})."`
 	JSON    bool          `help:"Print JSON, with the proof."`
 	Wait    level         `default:"final" placeholder:"LEVEL" help:"Return once the act is final or sealed (default: ${default})."`
 	appointmentFlags
@@ -149,9 +149,7 @@ func (s *actSubmitCommand) Run(ctx context.Context, out io.Writer) error {
 		return err
 	}
 	defer c.Close()
-	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
-	defer cancel()
-	receipt, err := s.submit(ctx, c, file.Act)
+	receipt, gaveUp, err := s.submitWhileProgressing(ctx, c, file.Act)
 	refusal, refused := errors.AsType[*api.Error](err)
 	superseded, hasRival := errors.AsType[*client.ActSupersededError](err)
 	switch digest, what := file.Act.Digest(), file.Effect(); {
@@ -171,12 +169,28 @@ func (s *actSubmitCommand) Run(ctx context.Context, out io.Writer) error {
 		return exitError{fmt.Errorf("%w\nThe act may have taken effect: submit the same file to a validator or an archive that has that history", err), exitUndecided}
 	case errors.Is(err, chain.ErrActVersionUsed), client.IsForbidden(err):
 		return exitError{fmt.Errorf("%w\nThe act may have taken effect: submit the same file again, with a token for its account if the node is private", err), exitUndecided}
-	case refused && ctx.Err() == nil:
+	case refused && !gaveUp:
 		return exitError{fmt.Errorf("%w\nThe act stays valid until its deadline. To replace it safely, draft another with --from-version %d", err, file.Act.Version), exitDeclined}
-	case ctx.Err() != nil, errors.Is(err, client.ErrOutsealed), errors.Is(err, client.ErrNotSealed):
+	case gaveUp, errors.Is(err, client.ErrOutsealed), errors.Is(err, client.ErrNotSealed):
 		return exitError{fmt.Errorf("the act may yet take effect; submit the same file again: %w", err), exitUndecided}
 	}
 	return err
+}
+
+// submitWhileProgressing gives up only after a whole timeout in which the validators got no further.
+func (s *actSubmitCommand) submitWhileProgressing(ctx context.Context, c *client.Client, act *chain.Act) (receipt client.Receipt, gaveUp bool, err error) {
+	for reached := uint64(0); ; {
+		attempt, cancel := context.WithTimeout(ctx, s.Timeout)
+		receipt, err = s.submit(attempt, c, act)
+		gaveUp = attempt.Err() != nil
+		cancel()
+		refusal, refused := errors.AsType[*api.Error](err)
+		if !gaveUp || ctx.Err() != nil || !refused || refusal.Data.Progress <= reached {
+			return receipt, gaveUp, err
+		}
+		reached = refusal.Data.Progress
+		fmt.Fprintf(os.Stderr, "still waiting, at step %d: %s\n", reached, refusal.Message)
+	}
 }
 
 // describeRival says what took effect in an act's place. Only the operator knows whether the two had one purpose.

@@ -6,11 +6,14 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/client"
+	"kestrel/internal/lab/memnet"
 	"kestrel/internal/lab/rpctest"
 	"kestrel/internal/node/rpc"
 	"kestrel/internal/state/actfile"
@@ -90,5 +93,34 @@ func TestAnActIsFoundUnderEitherSpellingOfItsIssuer(t *testing.T) {
 	err = conn.Call(t.Context(), api.MethodAct, api.ActParams{Subject: "caps"}, new(api.Payment))
 	if refusal, ok := errors.AsType[*api.Error](err); !ok || refusal.Code != api.CodeInvalidParams {
 		t.Errorf("a mistyped subject gets %v", err)
+	}
+}
+
+func TestSubmitWaitsForAsLongAsTheValidatorsGetOn(t *testing.T) {
+	const reading = 5 * time.Minute
+	for code, stuckAfter := range map[int]time.Duration{0: reading, exitUndecided: reading / 2} {
+		memnet.Run(t, stuckAfter.String(), func(t *testing.T) {
+			w, began := walletOf(t, rpctest.StartOn(memnet.New(), 2, rpc.Limits{})), time.Now()
+			w.Nodes[0].Intercept(func(payment *chain.Payment, reply func(api.Acceptance, *api.Error)) {
+				if code == 0 && time.Since(began) > reading {
+					w.Accept(payment, reply)
+					return
+				}
+				refusal := api.Refusef(api.CodeOverloaded, "reading").After(time.Second)
+				refusal.Data.Progress = uint64(min(time.Since(began), stuckAfter) / time.Second)
+				reply(api.Acceptance{}, refusal)
+			})
+			w.Nodes[1].Intercept(func(_ *chain.Payment, reply func(api.Acceptance, *api.Error)) {
+				reply(api.Acceptance{}, api.Refusef(api.CodeCutOff, "alone"))
+			})
+			act := w.Act(0, &chain.SetCap{Issuer: w.Address(0), Cap: 1})
+			w.Run()
+			path := filepath.Join(t.TempDir(), "cap.act")
+			succeed(t, (&actfile.File{Network: w.Network.Network, Act: act}).Create(path))
+			w.expectOf([]string{"act", "submit", path, "--node", strings.Join(w.URLs(), ",")}, code, "")
+			if waited := time.Since(began); waited < stuckAfter || waited > stuckAfter+2*time.Minute {
+				t.Errorf("it waited %v for validators that got on for %v", waited, stuckAfter)
+			}
+		})
 	}
 }

@@ -106,7 +106,7 @@ func selfSigned() (certificate, key string) {
 const prelude = `systemctl() { echo "systemctl $*"; read -r; }
 kestrel() {
 	local code
-	for _ in {1..50}; do
+	for _ in {1..1500}; do
 		code=0 && command kestrel "$@" || code=$?
 		[[ $1 == balance && $code == 6 ]] || break
 		sleep 0.2

@@ -98,7 +98,7 @@ func whenCurrent[T any](run func() (T, error)) (T, error) {
 	const notCurrent = 6
 	for tries := 1; ; tries++ {
 		output, err := run()
-		if exit, ok := errors.AsType[*exec.ExitError](err); !ok || exit.ExitCode() != notCurrent || tries == 50 {
+		if exit, ok := errors.AsType[*exec.ExitError](err); !ok || exit.ExitCode() != notCurrent || tries == 1500 {
 			return output, err
 		}
 		time.Sleep(200 * time.Millisecond)

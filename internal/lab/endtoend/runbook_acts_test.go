@@ -1,8 +1,11 @@
 package endtoend
 
 import (
+	"fmt"
 	"strings"
 	"testing"
+
+	"kestrel/chain"
 )
 
 // expectExit runs a command that must end with a code, and print the words.
@@ -44,7 +47,8 @@ func manageMoney(t *testing.T, book *runbook, operators []*host, issuer *host) {
 	expectExit(t, book, issuer, "mv signed-v3.example.com.act former.act; "+submit+"former.act", "3", "is not an operator's")
 	expectExit(t, book, issuer, "cp first-cap.act signed-late.act; { "+book.steps["Submit an act"]+"}", "1", "two different acts")
 	issuer.run("rm signed-late.act")
-	if state := approve(book, operators[:3]...); !strings.Contains(state, "4800.50 EUR, of which 1000.50") || !strings.Contains(state, "3800.00 outstanding, under a cap of 0.00") {
+	supply := fmt.Sprintf("%v EUR, of which %v", tillFunds+3800*chain.Unit, tillFunds)
+	if state := approve(book, operators[:3]...); !strings.Contains(state, supply) || !strings.Contains(state, "3800.00 outstanding, under a cap of 0.00") {
 		t.Errorf("the state is %s", state)
 	}
 	expectExit(t, book, issuer, submit+"first-cap.act", "0", "had already taken effect")

@@ -22,7 +22,7 @@ func TestAnArchiveOnSeaweedFSOutlastsAnOutageAndItsDisk(t *testing.T) {
 	takeTurn(t)
 	store := buckettest.StartSeaweed(t)
 	clone, book, payer, shop := t.TempDir(), readRunbook(), chain.NewKey([32]byte{1}), chain.Address{2}
-	write(t, clone, "accounts.csv", fmt.Sprintf("address,balance\n%v,1000000\n%v,0\n", payer.Public().Address(), shop))
+	write(t, clone, "accounts.csv", fmt.Sprintf("address,balance\n%v,%v\n%v,0\n", payer.Public().Address(), tillFunds, shop))
 	write(t, clone, "bucket-credentials", string(must(os.ReadFile(store.CredentialsFile))))
 	hosts, roots := newHosts(t, clone, "v0.example.com", "v1.example.com", "v2.example.com", "v3.example.com", "a0.example.com")
 	validators, archive := hosts[:4], hosts[4]

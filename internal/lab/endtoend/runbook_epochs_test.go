@@ -10,18 +10,20 @@ func expectValidators(book *runbook, h *host, words string) {
 	h.run(book.steps[variables] + `until kestrel validators --node "$SELF" | tee validators.txt && grep -F "` + words + `" validators.txt; do sleep 0.2; done`)
 }
 
-// changeValidators re-keys, adds, removes and moves validators of the running chain. It ends with the same four.
-func changeValidators(t *testing.T, book *runbook, validators []*host, joiner, reader *host) {
-	operators := validators[:3]
+func replaceKey(t *testing.T, book *runbook, validators []*host, reader *host) {
 	if shown := book.follow("Replace a validator's key", validators[1])[0]; !strings.Contains(shown, "Replace the key of validator 1 with 0x") {
 		t.Errorf("the draft says %q", shown)
 	}
 	expectExit(t, book, validators[1], `kestrel key retire /etc/kestrel/validator.key --node "$SELF"`, "6", "nothing was changed")
-	approve(book, operators...)
+	approve(book, validators[:3]...)
 	book.follow("Retire the old key", validators[1])
 	expectValidators(book, reader, "$(cat next-v1.example.com.pub)")
 	book.follow("Restart a validator", validators[1])
+}
 
+// changeValidators adds, removes and moves validators of the running chain. It ends with the same four.
+func changeValidators(book *runbook, validators []*host, joiner, reader *host) {
+	operators := validators[:3]
 	book.follow("Make a key", joiner)
 	book.follow("Assemble the genesis", joiner)
 	book.follow("Add a validator", joiner)
@@ -46,7 +48,6 @@ func changeValidators(t *testing.T, book *runbook, validators []*host, joiner, r
 func rebuildAfterTheft(book *runbook, validators []*host, reader *host) {
 	book.follow("Remove the stolen key", reader)
 	approve(book, validators[:3]...)
-	validators[3].run(`sed -i 's/^peer-listen.*/peer-listen = "v3.example.com:7500"/' /etc/kestrel/validator.toml`) // it had moved
 	book.follow("Rebuild its host", validators[3])
 	approve(book, validators[:3]...)
 	book.follow("Wait for the network", reader)

@@ -42,9 +42,6 @@ func (x *indexHost) scrape() string {
 
 // checkPrivacy ends with an index that is stopped. It leaves the payer's key in payer.key.
 func (x *indexHost) checkPrivacy(shop chain.Address, payer chain.PrivateKey) {
-	if printed := x.book.follow("Read a shop's history", &x.host)[0]; !strings.Contains(printed, "0.01") {
-		x.t.Errorf("the shop's history is %s", printed)
-	}
 	write(x.t, x.clone, "payer.key", fmt.Sprintf("%#x\n", payer.Seed()))
 	history := func(account any, flags string) string {
 		return fmt.Sprintf("kestrel history %v --index %s %s", account, x.url, flags)

@@ -65,76 +65,82 @@ func (r *runbook) follow(step string, hosts ...*host) (outputs []string) {
 	return outputs
 }
 
+// TestRunbook takes every step of the manual, on three networks side by side.
 func TestRunbook(t *testing.T) {
 	for _, tool := range []string{"bash", "curl", "jq"} {
 		if _, err := exec.LookPath(tool); err != nil {
 			t.Skip(err)
 		}
 	}
-	takeTurn(t)
-	clone, book, payer, shop := t.TempDir(), readRunbook(), chain.NewKey([32]byte{1}), chain.Address{2}
-	write(t, clone, "accounts.csv", fmt.Sprintf("address,balance\n%v,1000.50\n%v,0\n", payer.Public().Address(), shop))
-	hosts, roots := newHosts(t, clone, "v0.example.com", "v1.example.com", "v2.example.com", "v3.example.com", "r0.example.com", "v4.example.com")
-	hosts, joiner := hosts[:5], hosts[5]
-	validators, reader, trust := hosts[:4], hosts[4], &tls.Config{RootCAs: roots}
-
-	book.follow("Make a key", validators...)
-	book.follow("Make an operator's key", validators...)
-	if printed := slices.Compact(book.follow("Assemble the genesis", hosts...)); len(printed) != 1 {
-		t.Fatalf("the hosts disagree on the genesis: %q", printed)
+	stories := map[string]func(*testing.T, *site){"money": moneyAndPrivacy, "disks": disksAndPowerCuts, "validators": validatorsComeAndGo}
+	var books []*runbook
+	for name, story := range stories {
+		t.Run(name, func(t *testing.T) {
+			book := readRunbook()
+			books = append(books, book)
+			takeTurn(t)
+			s := install(t, book)
+			story(t, s)
+			s.shutDown(t)
+		})
 	}
-	book.follow("Make the first tokens", reader)
-	validators[2].run("sed -i /^anchor/d deploy/validator.toml; rm /mnt/anchor/anchor")
-	book.follow("Start the validators", validators...)
-	book.follow("Begin the chain", validators[0])
-	book.follow("Start a read node", reader)
-	book.follow("Wait for the network", reader)
+	t.Cleanup(func() {
+		if t.Failed() || len(books) < len(stories) {
+			return
+		}
+		for step := range books[0].steps {
+			followed := func(book *runbook) bool { return book.followed[step] }
+			if !slices.ContainsFunc(books, followed) && !slices.Contains(slices.Concat(successorSteps, archiveSteps), step) {
+				t.Errorf("nothing tests the commands under %q", step)
+			}
+		}
+	})
+}
 
-	stopPaying := keepPaying(t, hosts, trust, payer, shop)
-	manageMoney(t, book, validators, reader)
-	book.follow("Adopt an anchor", validators[2])
-	book.follow("Restart a validator", validators...)
+func moneyAndPrivacy(t *testing.T, s *site) {
+	book, reader := s.book, s.reader
+	manageMoney(t, book, s.validators, reader)
+	book.follow("Restart a validator", s.validators...)
 	book.follow("Restart a read node", reader)
+	index := s.checkBooks(t, s.stopPaying())
+	checkAlerts(t, get(t, s.web, "http://"+s.validators[0].metrics+"/metrics"), get(t, s.web, "http://"+reader.metrics+"/metrics"), index.scrape())
+	index.checkPrivacy(s.shop, s.payer)
+	if status := reader.run(book.steps[variables] + `curl -s -o /dev/null -w '%{http_code}' --cacert "$KESTREL_CA" "$SELF/metrics"`); status != "404\n" {
+		t.Errorf("the public port answers %s about the metrics", status)
+	}
+	keepStrangersOut(t, book, s.validators[0], reader)
+	renewCertificate(t, book, reader, s.roots)
+	s.checkLogsAreCalm(t)
+}
+
+// disksAndPowerCuts also changes the validators once, which needs the replaced disks to seal and to hold the history.
+func disksAndPowerCuts(t *testing.T, s *site) {
+	book, validators := s.book, s.validators
+	book.follow("Adopt an anchor", validators[2])
+	book.follow("Restart a validator", validators[2])
 	book.follow("Replace a disk", validators[1])
 	book.follow("Retire a disk", validators[3])
 	backUpTwice(t, book, validators[2])
 	book.follow("Restore a backup", validators[2])
-	changeValidators(t, book, validators, joiner, reader)
-	for _, h := range validators {
-		if log := h.log(); strings.Contains(log, "cannot link") || !strings.Contains(log, `"new_addresses":"3 at `) {
-			t.Errorf("%s complained of ordinary changes, or did not log a new address:\n%s", h.name, log)
-		}
-	}
-	paid := stopPaying()
-	rebuildAfterTheft(book, validators, reader)
-	resumeAfterPowerCut(t, book, validators, reader)
+	replaceKey(t, book, validators, s.reader)
+	s.checkLogsAreCalm(t)
+	paid := s.stopPaying()
+	rebuildAfterTheft(book, validators, s.reader)
+	resumeAfterPowerCut(t, book, validators, s.reader)
+	s.checkBooks(t, paid).stop()
+}
 
-	balance := reader.run(fmt.Sprintf("%skestrel balance %v --prove --node $SELF,$VALIDATORS", book.steps[variables], shop))
-	if t.Logf("%v paid", paid); !strings.HasPrefix(balance, paid.String()+" ") {
-		t.Errorf("the shop has %s, after payments of %v", balance, paid)
-	}
-	web := &http.Client{Transport: &http.Transport{TLSClientConfig: trust, DisableKeepAlives: true}}
-	book.steps[variables] += "SHOP=" + shop.String() + "\n"
-	book.follow("Give out tokens", reader)
-	index := startRunbookIndex(t, book, reader)
-	checkAlerts(t, get(t, web, "http://"+validators[0].metrics+"/metrics"), get(t, web, "http://"+reader.metrics+"/metrics"), index.scrape())
-	index.checkPrivacy(shop, payer)
-	if status := reader.run(book.steps[variables] + `curl -s -o /dev/null -w '%{http_code}' --cacert "$KESTREL_CA" "$SELF/metrics"`); status != "404\n" {
-		t.Errorf("the public port answers %s about the metrics", status)
-	}
-	keepStrangersOut(t, book, validators[0], reader)
-	renewCertificate(t, book, reader, roots)
-	for step := range book.steps {
-		if !book.followed[step] && !slices.Contains(slices.Concat(successorSteps, archiveSteps), step) {
-			t.Errorf("nothing tests the commands under %q", step)
+func validatorsComeAndGo(t *testing.T, s *site) {
+	s.book.follow("Replace the operators", s.reader)
+	approve(s.book, s.validators[1:]...)
+	changeValidators(s.book, s.validators, s.joiner, s.reader)
+	s.checkLogsAreCalm(t)
+	for _, h := range s.validators {
+		if log := h.log(); !strings.Contains(log, `"new_addresses":"3 at `) {
+			t.Errorf("%s did not log a new address:\n%s", h.name, log)
 		}
 	}
-	for _, h := range hosts {
-		get(t, web, h.url+"/livez")
-		get(t, web, "http://"+h.debug+"/debug/pprof/heap")
-		h.stop()
-		checkLog(t, h)
-	}
+	s.checkBooks(t, s.stopPaying()).stop()
 }
 
 // renewCertificate first gives the node a key that does not match, which it must survive.

@@ -176,7 +176,7 @@ func (b *Backfill) Receive(from chain.Validator, message []byte) error {
 	}
 	w, err := chain.Decode[want](message)
 	if err == nil && isRereading(w.seq) {
-		b.rereadings.request(w.seq, from)
+		b.receiveWantOfRereading(from, w)
 	} else if err == nil {
 		b.wants[from].Store(w)
 		offer(b.wanted, struct{}{})

@@ -14,10 +14,13 @@ import (
 //
 //	want rereading = a want whose seq is rereadTag and 48 bits of the act's digest
 //	its answer     = kindAnswer ‖ that seq ‖ a report from after that scrub
+//	progress       = kindAnswer ‖ that seq ‖ progressTag ‖ the steps that the scrub has taken for the act
 //
+// Progress comes at once, and only if the want's lowest seq is wantsProgress.
 // Earlier builds answer at once and without a report, as for any seq that they lack. Their usual reports then count.
 const (
-	rereadTag, rereadTagShift = 0xfffe, 48
+	rereadTag, rereadTagShift  = 0xfffe, 48
+	wantsProgress, progressTag = 1, 0
 	// maxRereadings bounds the acts that are remembered.
 	maxRereadings = 16
 )
@@ -33,6 +36,9 @@ type rereading struct {
 	// askers wait for our answer, and confirmed have given theirs. Either may include ourselves.
 	askers, confirmed [chain.MaxValidators]bool
 	askedAt           time.Time
+	// steps counts those of our scrubs up to that round, and theirs is what each peer has said of its own.
+	steps  uint64
+	theirs [chain.MaxValidators]uint64
 }
 
 // rereadings is safe for concurrent use.
@@ -84,6 +90,35 @@ func (r *rereadings) confirmedBy(seq uint64) (confirmed [chain.MaxValidators]boo
 		return act.confirmed
 	}
 	return confirmed
+}
+
+// step counts a step of the scrub. A round that is repeated after a failure is no progress, so nobody waits for ever.
+func (r *rereadings) step() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, act := range r.acts {
+		if r.begun <= act.round {
+			act.steps++
+		}
+	}
+}
+
+func (r *rereadings) noteProgress(seq uint64, by chain.Validator, steps uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if act := r.find(seq); act != nil {
+		act.theirs[by] = steps
+	}
+}
+
+// progress returns the steps that we have taken for an act, and those of all validators.
+func (r *rereadings) progress(act *rereading) (own, all uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, steps := range act.theirs {
+		all += steps
+	}
+	return act.steps, act.steps + all
 }
 
 // owed reports whether an act waits for a scrub.
@@ -152,8 +187,21 @@ func (b *Backfill) answerRereadings() {
 	}
 }
 
+// receiveWantOfRereading takes a peer's request.
+func (b *Backfill) receiveWantOfRereading(from chain.Validator, w *want) {
+	if act := b.rereadings.request(w.seq, from); w.lowest == wantsProgress {
+		own, _ := b.rereadings.progress(act)
+		b.Mesh.SendBulk(from, binary.BigEndian.AppendUint64(append(beginAnswer(w.seq), progressTag), own))
+	}
+}
+
 // receiveRereading takes what follows the seq in a peer's answer.
 func (b *Backfill) receiveRereading(from chain.Validator, seq uint64, rest []byte) error {
+	if len(rest) > 0 && rest[0] == progressTag {
+		d := chain.NewDecoder(rest[1:])
+		b.rereadings.noteProgress(seq, from, d.Uint64())
+		return d.Finish()
+	}
 	if len(rest) > 0 {
 		r, err := chain.Decode[report](rest)
 		if err != nil {
@@ -165,21 +213,30 @@ func (b *Backfill) receiveRereading(from chain.Validator, seq uint64, rest []byt
 	return nil
 }
 
-// AwaitsRereading is for an authorized act whose change has passed CheckChange. It reports whether that rests on validators which have
-// not read their history back since the act was first submitted, and if so, asks them to, and says when we first heard of it. It does not block.
-func (b *Backfill) AwaitsRereading(act chain.Hash, change *chain.SetValidators, loaded func(chain.Validator, chain.PublicKey) bool) (awaits bool, since time.Time) {
+// A Wait is that of an act for validators to read their history back.
+type Wait struct {
+	// Since is when this validator first heard of the act.
+	Since time.Time
+	// Progress grows while any of them reads on.
+	Progress uint64
+}
+
+// AwaitsRereading is for an authorized act whose change has passed CheckChange. It returns nil unless that rests on validators which have
+// not read their history back since the act was first submitted, and then asks them to. It does not block.
+func (b *Backfill) AwaitsRereading(act chain.Hash, change *chain.SetValidators, loaded func(chain.Validator, chain.PublicKey) bool) *Wait {
 	self, seq := b.Mesh.Self(), rereadTag<<rereadTagShift|binary.BigEndian.Uint64(act[:])>>(64-rereadTagShift)
 	confirmed := b.rereadings.confirmedBy(seq)
 	if b.checkChange(self, change, loaded, func(v chain.Validator) bool { return confirmed[v] }) == nil {
-		return false, time.Time{}
+		return nil
 	}
 	awaited := b.rereadings.request(seq, self)
 	if b.rereadings.mayAsk(awaited) {
 		for _, v := range b.Replica.Network().Voters() {
 			if v != self && !confirmed[v] && !change.Touches(v, chain.RemoveValidator) {
-				b.Mesh.SendBulk(v, (&want{seq: seq, detail: inBrief}).encode())
+				b.Mesh.SendBulk(v, (&want{seq: seq, lowest: wantsProgress, detail: inBrief}).encode())
 			}
 		}
 	}
-	return true, awaited.heardAt
+	_, progress := b.rereadings.progress(awaited)
+	return &Wait{Since: awaited.heardAt, Progress: progress}
 }

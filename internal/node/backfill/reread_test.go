@@ -1,6 +1,7 @@
 package backfill
 
 import (
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -19,8 +20,7 @@ func TestARemovalDoesNotRelyOnAScrubFromBeforeTheAct(t *testing.T) {
 				if peers[asked].CheckChange(asked, removeFirst, nil) != nil {
 					return false
 				}
-				awaits, _ := peers[asked].AwaitsRereading(chain.Hash{act}, removeFirst, nil)
-				return !awaits
+				return peers[asked].AwaitsRereading(chain.Hash{act}, removeFirst, nil) == nil
 			}
 			time.Sleep(time.Minute)
 			allows(1)
@@ -66,6 +66,61 @@ func TestAnActEndsOnlyAScrubThatNothingWaitsFor(t *testing.T) {
 	}
 }
 
+// A busyHost never has time to spare, and calls a function the first time that it is asked.
+type busyHost struct {
+	*host
+	first func()
+}
+
+func (h busyHost) Idle() bool {
+	h.first()
+	return false
+}
+
+func TestAScrubThatAnActWaitsForNeverStopsHurrying(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, _ := damagedWorld(t)
+		var b *Backfill
+		var act *rereading
+		b = New(Config{Store: w.skipper.Store, Replica: w.skipper.Reader, Host: busyHost{first: sync.OnceFunc(func() {
+			time.Sleep(scrubHaste)
+			b.scrubbed.Store(nil)
+			act = b.rereadings.request(1, 0)
+		})}})
+		b.scrubbed.Store(new(w.skipper.Store.DamageNews()))
+		b.rereadings.beginScrub()
+		b.scrubOnce(t.Context())
+		if steps, _ := b.rereadings.progress(act); steps < 2 || time.Since(act.heardAt) > busyPause {
+			t.Errorf("%d steps that take no time took %v", steps, time.Since(act.heardAt))
+		}
+	})
+}
+
+func TestAWaitShowsTheProgressOfThoseWhoStay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, peers := newWorld(0), new([3]*Backfill)
+		for v := range chain.Validator(len(peers)) {
+			peers[v] = New(Config{Store: w.source.Store, Replica: w.source.Reader, Mesh: &host{self: v % 2, peers: peers}})
+		}
+		stays := &peers[1].rereadings
+		expect := func(want uint64) {
+			t.Helper()
+			if wait := peers[0].AwaitsRereading(chain.Hash{1}, removeFirst, nil); wait == nil || wait.Progress != want {
+				t.Errorf("the wait is %+v, want a progress of %d", wait, want)
+			}
+			time.Sleep(tellInterval)
+		}
+		expect(0)
+		stays.beginScrub()
+		stays.step()
+		stays.step()
+		expect(2)
+		stays.beginScrub() // after a round that failed
+		stays.step()
+		expect(2)
+	})
+}
+
 // An olderMesh links validator 0 to a build that takes a request to read back for a want like any other.
 type olderMesh struct {
 	*host
@@ -90,7 +145,7 @@ func TestAValidatorThatCannotReadBackDoesNotHoldUpARemoval(t *testing.T) {
 		mesh.peers[0] = b
 		succeed(t, b.Receive(1, mesh.older.newReport().encode()))
 		b.AwaitsRereading(chain.Hash{1}, removeFirst, nil)
-		if awaits, _ := b.AwaitsRereading(chain.Hash{1}, removeFirst, nil); awaits {
+		if b.AwaitsRereading(chain.Hash{1}, removeFirst, nil) != nil {
 			t.Error("it waits for an answer that will never come")
 		}
 	})

@@ -39,7 +39,7 @@ func (b *Backfill) scrub(ctx context.Context) {
 }
 
 // scrubOnce reports whether it has read everything. While the node waits for it, it takes a fifth of the time, and otherwise keeps to bytesPerSecond too.
-// On a busy node it slows down, but never stops, for the node may be busy for ever.
+// On a busy node it slows down, but never stops, for the node may be busy for ever. While an act waits, it takes all of the time, or half on a busy node.
 func (b *Backfill) scrubOnce(ctx context.Context) bool {
 	scrub, pace, began := b.Store.Scrub(), newPacer(ctx, b.Host), time.Now()
 	scrub.FromDisk = b.rereadings.owed() // A validator is to be removed on the word of this round.
@@ -48,7 +48,7 @@ func (b *Backfill) scrubOnce(ctx context.Context) bool {
 		if !scrub.FromDisk && b.rereadings.owed() && b.Checked() {
 			return false // An act waits for the next round, and nothing for this one.
 		}
-		skipped := scrub.Skipped()
+		skipped, stepBegan := scrub.Skipped(), time.Now()
 		cost, more := scrub.Step()
 		if skipped == nil && scrub.Skipped() != nil {
 			b.scrubbed.Store(nil)
@@ -58,12 +58,16 @@ func (b *Backfill) scrubOnce(ctx context.Context) bool {
 			return scrub.Skipped() == nil
 		}
 		awaited := b.awaitsScrub() && len(b.Store.Damaged()) == 0 && b.Store.Err() == nil && !scrub.Failing()
+		hasty := awaited && time.Since(began) < scrubHaste
+		if awaited && b.rereadings.owed() {
+			if b.rereadings.step(); !hasty && !b.Host.Idle() {
+				wait.For(ctx, min(time.Since(stepBegan), busyPause))
+			}
+			pace.start()
+			continue
+		}
 		if awaited {
 			cost = 0
-		}
-		hasty := awaited && time.Since(began) < scrubHaste
-		if hasty && scrub.FromDisk {
-			pace.start() // Operators wait for this, so it earns no rest.
 		}
 		if pace.pay(cost); !hasty && !b.Host.Idle() {
 			wait.For(ctx, busyPause)

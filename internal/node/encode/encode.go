@@ -50,6 +50,9 @@ func Error(b []byte, err *api.Error, asOf api.AsOf) []byte {
 	if err.Data.ChainFull {
 		b = append(b, `,"chain_full":true`...)
 	}
+	if err.Data.Progress != 0 {
+		b = appendNumber(b, `,"progress":`, err.Data.Progress)
+	}
 	if err.Data.Refused {
 		b = append(b, `,"refused":true`...)
 	}

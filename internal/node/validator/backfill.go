@@ -37,9 +37,11 @@ func (n *node) refuseRemoval(payment *chain.Payment) (refusal *api.Error, soon b
 		return api.Refusef(api.CodeActNotAllowed, "it could lose history: %v. Submit it again once %s, or once each validator that gets a new key has loaded it. "+
 			"If an archive has that history, or nobody needs it, draft it with --give-up-history", err, cure), false
 	}
-	if awaits, since := n.backfill.AwaitsRereading(payment.Act.Digest(), change, n.core.HasLoaded); awaits {
-		return api.Refusef(api.CodeOverloaded, "the validators that stay are reading their history back, to be sure that the act loses none. "+
-			"With a long history that takes hours: submit the same act again later").After(rereadingHold), time.Since(since) < rereadingHold
+	if wait := n.backfill.AwaitsRereading(payment.Act.Digest(), change, n.core.HasLoaded); wait != nil {
+		refusal = api.Refusef(api.CodeOverloaded, "the validators that stay are reading their history back, to be sure that the act loses none. "+
+			"With a long history that takes hours: submit the same act again later").After(rereadingHold)
+		refusal.Data.Progress = wait.Progress
+		return refusal, time.Since(wait.Since) < rereadingHold
 	}
 	return nil, false
 }
