@@ -34,9 +34,9 @@ func (c *compareCommand) Run(ctx context.Context, out io.Writer) error {
 	}
 	nodes, failures := c.survey(ctx, network)
 	var holders []*successor.Holder
-	ended := map[*successor.Holder]any{}
+	ended, sliced := map[*successor.Holder]any{}, map[*successor.Holder]bool{}
 	for _, node := range nodes {
-		holders, ended[node.Holder] = append(holders, node.Holder), node.ended
+		holders, ended[node.Holder], sliced[node.Holder] = append(holders, node.Holder), node.ended, node.sliced
 	}
 	folders, err := surveyBucket(ctx, bucket, &genesis.Genesis{Network: network}, holders...)
 	if err != nil {
@@ -51,7 +51,7 @@ func (c *compareCommand) Run(ctx context.Context, out io.Writer) error {
 			rows = append(rows, []any{i + 1, h.Name, h.Lock.Seq, h.Rank.Seq, fmt.Sprintf("%.10s", h.Rank.Hash), ended[h]})
 		}
 	}
-	advice, refusal := advise(sides)
+	advice, refusal := advise(sides, sliced)
 	if _, err := io.WriteString(out, tabulate(rows)+"\n"+advice); err != nil {
 		return err
 	} else if failures != nil {
@@ -60,15 +60,32 @@ func (c *compareCommand) Run(ctx context.Context, out io.Writer) error {
 	return refusal
 }
 
+// nameBestFolder passes over sliced nodes, and reports whether the side has any other.
+func nameBestFolder(text io.Writer, number int, side *successor.Side, sliced map[*successor.Holder]bool) bool {
+	i := slices.IndexFunc(side.Holders, func(h *successor.Holder) bool { return !sliced[h] })
+	if i < 0 {
+		fmt.Fprintf(text, "Side %d has only sliced nodes, whose folders have no ledger to export.\n", number)
+		return false
+	}
+	best := side.Holders[i]
+	fmt.Fprintf(text, "The best folder of side %d is that of %s\n", number, best.Name)
+	for _, h := range side.Holders[:i] {
+		if h.Lock.Seq > best.Rank.Seq {
+			fmt.Fprintf(text, "The sliced node %s has locked partial block %d, which that folder lacks. Look for a full node that has it, or name this one with --given-up.\n", h.Name, h.Lock.Seq)
+		}
+	}
+	return true
+}
+
 // advise puts the choice into words. It fails if every side is refused.
-func advise(sides []*successor.Side) (string, error) {
+func advise(sides []*successor.Side, sliced map[*successor.Holder]bool) (string, error) {
 	var text strings.Builder
 	var allowed []int
 	for i, side := range sides {
-		fmt.Fprintf(&text, "The best folder of side %d is that of %s\n", i+1, side.Holders[0].Name)
+		hasLedger := nameBestFolder(&text, i+1, side, sliced)
 		if side.Refusal != nil {
 			fmt.Fprintf(&text, "Side %d is refused, since %v.\n", i+1, side.Refusal)
-		} else {
+		} else if hasLedger {
 			allowed = append(allowed, i+1)
 		}
 		lock := side.Lock()
@@ -78,7 +95,7 @@ func advise(sides []*successor.Side) (string, error) {
 	}
 	switch {
 	case len(sides) > 0 && len(allowed) == 0:
-		return text.String(), exitError{errors.New("no side is shown to have every block that may be sealed: see 'A fork' in docs/recovery.md"), exitDeclined}
+		return text.String(), exitError{errors.New("no side with a ledger is shown to have every block that may be sealed: see 'A fork' in docs/recovery.md"), exitDeclined}
 	case len(sides) < 2:
 		return text.String(), nil
 	case len(allowed) == 1:

@@ -58,6 +58,8 @@ func (f *clientFlags) eachNode(ctx context.Context, do func(ctx context.Context,
 type surveyed struct {
 	*successor.Holder
 	ended bool
+	// sliced says that its lock and its seals count, but that its folder has no ledger.
+	sliced bool
 }
 
 // survey returns the nodes that have done so, and why the others have not.
@@ -75,13 +77,17 @@ func (f *clientFlags) survey(ctx context.Context, network *chain.Network) (answe
 		if err != nil {
 			return err
 		}
+		var status api.Status
+		if err := f.call(ctx, f.Node[i], api.MethodStatus, nil, &status); err != nil {
+			return err
+		}
 		var seals api.Seal
 		if standing.Network.Protocol.Rules().Seals { // This comes second: once a validator has the end, it seals nothing more.
 			seals, err = f.testimony(ctx, f.Node[i], 0)
 		}
 		holder := &successor.Holder{Name: fmt.Sprint(nodeURL(f.Node[i])), Standing: standing, Report: successor.ReportOf(standing.Network, &seals)}
 		holder.HashAt = func(seq uint64) (chain.Hash, bool) { return f.provenHash(ctx, f.Node[i], seq, &standing.Lock) }
-		nodes[i] = surveyed{holder, answer.End != nil}
+		nodes[i] = surveyed{holder, answer.End != nil, status.Role == api.RoleSliced}
 		return err
 	})
 	for i, failure := range failures {

@@ -20,6 +20,9 @@ const framesAhead = chain.PartialsPerBlock
 // Open loads the latest checkpoint and executes the stored partial blocks after it, locked
 // or not. Only the locked ones are shown. If the data is bad, the error wraps store.ErrCorrupt.
 func Open(g *genesis.Genesis, s *store.Store, o Options) (*Writer, error) {
+	if s.HasRows(store.SlicedBase) { // It would look like the chain at its genesis.
+		return nil, errSliced
+	}
 	o.CheckpointEvery = cmp.Or(o.CheckpointEvery, 60)
 	r := &Writer{Reader: newReader(&folder{genesis: g, store: s, options: o})}
 	r.Chain, r.download.snapshots, r.Speculator.writer = r.Reader.Chain, r.Snapshots, r

@@ -13,6 +13,8 @@ import (
 // ErrPurpose is wrapped by an error about a folder that does not go with a node's options.
 var ErrPurpose = errors.New("the data folder was kept for another purpose")
 
+var errSliced = fmt.Errorf("%w: it is a sliced node's, which has no ledger", ErrPurpose)
+
 // The rows of store.Purpose.
 const (
 	purposeRow = iota
@@ -53,7 +55,7 @@ func shorter(a, b uint64) bool { return a != 0 && (b == 0 || a < b) }
 func CheckPurpose(s *store.Store, o Options, confirmed uint64) error {
 	r, now := newReader(&folder{store: s}), o.purpose()
 	if s.HasRows(store.SlicedBase) {
-		return fmt.Errorf("%w: it is a sliced node's", ErrPurpose)
+		return errSliced
 	}
 	before, err := load[purpose](r.folder, store.Purpose, purposeRow)
 	if err != nil || !s.HasRows(store.Headers) {
