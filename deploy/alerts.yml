@@ -191,6 +191,11 @@ groups:
         expr: kestrel_tls_certificate_expiry_timestamp_seconds - time() < 14 * 86400
         labels: {severity: ticket}
         annotations: {summary: "The TLS certificate of {{ $labels.instance }} has less than 14 days left."}
+      - alert: KestrelFileRefused
+        expr: kestrel_refused_settings > 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} refuses its access file, a group or its certificate. The log names the line."}
       - alert: KestrelOutOfFiles
         expr: process_open_fds{job=~"kestrel-.*"} / process_max_fds > 0.8
         for: 5m

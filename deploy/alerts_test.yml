@@ -529,6 +529,19 @@ tests:
           - exp_labels: {severity: ticket, instance: i0, state: failed}
             exp_annotations: {summary: "The index i0 has given up on some webhooks. Only a replay sends them again."}
 
+  - name: a refused file pages after a minute, until it is mended
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_refused_settings{instance="r0"}', values: 0 1x3 0x3}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: KestrelFileRefused}
+      - eval_time: 3m
+        alertname: KestrelFileRefused
+        exp_alerts:
+          - exp_labels: {severity: page, instance: r0}
+            exp_annotations: {summary: "r0 refuses its access file, a group or its certificate. The log names the line."}
+      - {eval_time: 6m, alertname: KestrelFileRefused}
+
   - name: a certificate is a ticket from 14 days before it expires, until it is renewed
     interval: 1m
     input_series:

@@ -145,9 +145,11 @@ type List struct {
 	text    []byte
 	holders atomic.Pointer[map[chain.Hash]*Holder]
 	byID    atomic.Pointer[map[string]*Holder]
+	refused atomic.Bool
 }
 
 // Open reads the file. Its entries may name the groups, which may be nil, and which the caller reloads.
+// Beside an error it returns a list without entries, which a later Reload can fill.
 func Open(path string, groups *Groups) (*List, error) {
 	l := &List{path: path, groups: groups}
 	l.holders.Store(&map[chain.Hash]*Holder{})
@@ -158,6 +160,7 @@ func Open(path string, groups *Groups) (*List, error) {
 
 // Reload reads the file again, and reports whether it has changed. After an error the entries stay as they were.
 func (l *List) Reload() (changed bool, err error) {
+	defer func() { l.refused.Store(err != nil) }()
 	text, err := textfile.Read(l.path)
 	if err != nil || bytes.Equal(text, l.text) {
 		return false, err
@@ -188,6 +191,9 @@ func (l *List) Reload() (changed bool, err error) {
 	}
 	return true, nil
 }
+
+// Refused reports whether the latest reading failed.
+func (l *List) Refused() bool { return l.refused.Load() }
 
 func parse(text []byte) ([]Entry, error) {
 	var f file

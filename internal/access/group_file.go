@@ -2,6 +2,7 @@ package access
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -27,6 +28,16 @@ type groupFile struct {
 	// group is from the latest text that had no mistake.
 	group *Group
 	err   error
+}
+
+// An earlyEdit is a mistake only until its time has come.
+type earlyEdit struct {
+	line int
+	from time.Time
+}
+
+func (e *earlyEdit) Error() string {
+	return fmt.Sprintf("line %d: a time lies in the future, so the file counts only from then", e.line)
 }
 
 // touched reports whether the file may have changed since it was read.
@@ -56,7 +67,7 @@ func (f groupFile) reread(name, path string) groupFile {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return groupFile{group: f.group, err: err}
-	} else if f.text != nil && bytes.Equal(text, f.text) {
+	} else if early, _ := errors.AsType[*earlyEdit](f.err); f.text != nil && bytes.Equal(text, f.text) && (early == nil || now.Before(early.from)) {
 		f.info, f.lastSeen = info, now
 		return f
 	}
@@ -83,7 +94,7 @@ func parseGroup(name string, text []byte) (*Group, error) {
 		case row.Address == chain.Address{}:
 			return nil, fmt.Errorf("line %d: the zero address is no account", row.Line)
 		case row.From.After(latest) || row.Until.After(latest):
-			return nil, fmt.Errorf("line %d: a time lies in the future: save an edit when it is to count", row.Line)
+			return nil, &earlyEdit{row.Line, slices.MaxFunc([]time.Time{row.From, row.Until}, time.Time.Compare).Add(-clockSlack)}
 		case row.Until.IsZero():
 			members = append(members, row.Address)
 		case row.Until.Before(row.From):

@@ -67,6 +67,7 @@ type Groups struct {
 	// files has what each group's file held when it was last read. It is never ahead of current.
 	files   atomic.Pointer[map[string]groupFile]
 	current atomic.Pointer[GroupSet]
+	refused atomic.Bool
 }
 
 // A GroupSet is the result of reading the folder. It never changes, and a nil one has no group.
@@ -86,7 +87,7 @@ func (s *GroupSet) Find(name string) (_ *Group, sound bool) {
 	return s.byName[name], !s.faulty[name]
 }
 
-// OpenGroups reads a folder. For the path "" it returns nil.
+// OpenGroups reads a folder. For the path "" it returns nil. Beside an error it returns the groups that are sound.
 func OpenGroups(folder string) (*Groups, error) {
 	if folder == "" {
 		return nil, nil
@@ -119,6 +120,23 @@ func (s *GroupSet) All() []*Group {
 	return slices.SortedFunc(maps.Values(s.byName), func(a, b *Group) int { return strings.Compare(a.Name, b.Name) })
 }
 
+// Refused reports whether the latest reading failed for the folder, or for any file.
+func (g *Groups) Refused() bool { return g != nil && g.refused.Load() }
+
+// Unknown returns the names of the groups whose files have had a mistake ever since the start.
+func (g *Groups) Unknown() (names []string) {
+	if g == nil {
+		return nil
+	}
+	for name, file := range *g.files.Load() {
+		if file.group == nil && CheckGroupName(name) == nil {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
 // Changed returns a channel that is closed at the next change to any group. Call it before reading them.
 func (g *Groups) Changed() <-chan struct{} {
 	if g == nil {
@@ -148,9 +166,10 @@ func (g *Groups) latestOf(name string) *GroupSet {
 	return g.current.Load()
 }
 
-func (g *Groups) reload(reread func(f groupFile, name, path string) groupFile) (changed bool, _ error) {
+func (g *Groups) reload(reread func(f groupFile, name, path string) groupFile) (changed bool, err error) {
 	g.reading.Lock()
 	defer g.reading.Unlock()
+	defer func() { g.refused.Store(err != nil) }()
 	entries, unlisted := os.ReadDir(g.folder)
 	if unlisted != nil {
 		return g.publish(*g.files.Load(), true), unlisted

@@ -2,8 +2,11 @@ package access
 
 import (
 	"fmt"
+	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"kestrel/chain"
 )
@@ -25,4 +28,18 @@ func TestALineWithAnEndIsNoMemberAndADoubtfulTimeIsRefused(t *testing.T) {
 			t.Errorf("%s gives %v", times, err)
 		}
 	}
+}
+
+func TestAnEditThatIsDatedAheadCountsOnceItsTimeHasCome(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		folder, account := t.TempDir(), chain.Address{1}
+		writeFile(t, filepath.Join(folder, "acme.csv"), fmt.Sprintf("address,member_since\n%v,%s\n", account, time.Now().Add(time.Hour).Format(time.RFC3339)))
+		groups, _ := OpenGroups(folder)
+		for _, counts := range []bool{false, true} {
+			time.Sleep(31 * time.Minute)
+			if _, err := groups.Reload(); groups.Find("acme").Has(account) != counts || groups.Refused() == counts {
+				t.Errorf("at %v the group is %v, with the error %v", time.Now(), groups.Find("acme"), err)
+			}
+		}
+	})
 }

@@ -44,7 +44,7 @@ func (f *nameFlags) names(secured *tlsFlags) (names access.Names, _ error) {
 	return names, nil
 }
 
-func (f *nodeFlags) access() (a rpc.Access, err error) {
+func (f *nodeFlags) access(files *reloadedFiles) (a rpc.Access, err error) {
 	opens := func(to string) bool { return slices.Contains(f.OpenTo, to) }
 	a = rpc.Access{OpenToPayers: opens("payers"), OpenToClients: opens("clients"), OpenToFollowers: opens("followers"), StateProofs: f.StateProofs}
 	if err := checkOpenness(f.Listen, f.Access, f.OpenTo); err != nil {
@@ -63,11 +63,26 @@ func (f *nodeFlags) access() (a rpc.Access, err error) {
 	if a.Names, err = f.names(&f.tlsFlags); err != nil {
 		return a, err
 	}
-	if a.Groups, err = access.OpenGroups(f.Groups); err != nil {
-		return a, fmt.Errorf("--groups: %w", err)
-	}
-	a.List, err = access.Open(f.Access, a.Groups)
+	a.List, a.Groups, err = openAccess(f.Access, f.Groups, files)
 	return a, err
+}
+
+// openAccess returns nil for what has no path.
+func openAccess(file, folder string, files *reloadedFiles) (*access.List, *access.Groups, error) {
+	groups, err := access.OpenGroups(folder)
+	if err := files.opened(named("--groups", err), groups.Refused); err != nil || file == "" {
+		return nil, groups, err
+	}
+	list, err := access.Open(file, groups)
+	return list, groups, files.opened(named("--access", err), list.Refused)
+}
+
+// named says which setting an error is about, if there is one.
+func named(setting string, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%s: %w", setting, err)
 }
 
 // indexLoginFlags say whether an index lets in those without a token.

@@ -31,9 +31,9 @@ type tlsFlags struct {
 	served *serverCertificate
 }
 
-// leaf returns the certificate that new connections get, or nil without TLS.
+// leaf returns the certificate that new connections get, or nil if there is none.
 func (f *tlsFlags) leaf() *x509.Certificate {
-	if f.served == nil {
+	if f.served == nil || f.served.current.Load() == nil {
 		return nil
 	}
 	return f.served.current.Load().Leaf
@@ -42,13 +42,16 @@ func (f *tlsFlags) leaf() *x509.Certificate {
 func (f *tlsFlags) secure() bool { return f.TLSCert != "" || f.TLSKey != "" }
 
 // serving returns what adds TLS to a listener, if the flags ask for that, and the certificate's metrics.
-func (f *tlsFlags) serving(ctx context.Context, log *slog.Logger) (func(net.Listener) net.Listener, []prometheus.Collector, error) {
+func (f *tlsFlags) serving(ctx context.Context, files *reloadedFiles) (func(net.Listener) net.Listener, []prometheus.Collector, error) {
 	if !f.secure() {
 		return func(plain net.Listener) net.Listener { return plain }, nil, nil
 	}
-	c, err := renewableCertificate(ctx, f.TLSCert, f.TLSKey, log)
+	if f.TLSCert == "" || f.TLSKey == "" {
+		return nil, nil, wrongSettings(errors.New("--tls-cert and --tls-key go together"))
+	}
+	c, err := renewableCertificate(ctx, f.TLSCert, f.TLSKey, files)
 	if err != nil {
-		return nil, nil, wrongSettings(fmt.Errorf("--tls-cert and --tls-key: %w", err))
+		return nil, nil, wrongSettings(err)
 	}
 	f.served = c
 	config := &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.current.Load(), nil }}
@@ -61,30 +64,37 @@ func (f *tlsFlags) serving(ctx context.Context, log *slog.Logger) (func(net.List
 // renewalCheck is how often the files are read. Nothing signals a container when its mounted secret changes.
 const renewalCheck = time.Minute
 
-// A serverCertificate is the last usable one that two files have held.
+// A serverCertificate is the last usable one that two files have held. Until they have held one, every handshake fails.
 type serverCertificate struct {
 	chainFile, keyFile string
 	current            atomic.Pointer[tls.Certificate]
+	refused            atomic.Bool
 }
 
 // renewableCertificate loads a certificate, and follows its files until the context ends.
-func renewableCertificate(ctx context.Context, chainFile, keyFile string, log *slog.Logger) (*serverCertificate, error) {
+func renewableCertificate(ctx context.Context, chainFile, keyFile string, files *reloadedFiles) (*serverCertificate, error) {
 	c, hangups := &serverCertificate{chainFile: chainFile, keyFile: keyFile}, make(chan os.Signal, 1)
 	signal.Notify(hangups, syscall.SIGHUP)
-	if err := c.load(); err != nil {
+	if err := files.opened(named("--tls-cert and --tls-key", c.load()), c.refused.Load); err != nil {
 		signal.Stop(hangups)
 		return nil, err
 	}
 	go func() {
 		defer signal.Stop(hangups)
-		c.follow(ctx, hangups, log)
+		c.follow(ctx, hangups, files.log)
 	}()
 	return c, nil
 }
 
-func (c *serverCertificate) expiry() time.Time { return c.current.Load().Leaf.NotAfter }
+func (c *serverCertificate) expiry() time.Time {
+	if current := c.current.Load(); current != nil {
+		return current.Leaf.NotAfter
+	}
+	return time.Unix(0, 0)
+}
 
-func (c *serverCertificate) load() error {
+func (c *serverCertificate) load() (err error) {
+	defer func() { c.refused.Store(err != nil) }()
 	if err := keyfile.CheckPrivate(c.keyFile); err != nil {
 		return err
 	}
@@ -111,7 +121,7 @@ func validNow(leaf *x509.Certificate) bool {
 
 func (c *serverCertificate) follow(ctx context.Context, hangups <-chan os.Signal, log *slog.Logger) {
 	for {
-		asked, before := false, c.current.Load().Certificate
+		asked, before := false, c.current.Load()
 		select {
 		case <-ctx.Done():
 			return
@@ -119,8 +129,8 @@ func (c *serverCertificate) follow(ctx context.Context, hangups <-chan os.Signal
 		case <-time.After(renewalCheck):
 		}
 		if err := c.load(); err != nil {
-			log.Error("cannot load the TLS certificate, so the earlier one stays in use", "error", err)
-		} else if asked || !slices.EqualFunc(before, c.current.Load().Certificate, bytes.Equal) {
+			log.Error("cannot load the TLS certificate, so any earlier one stays in use", "error", err)
+		} else if asked || before == nil || !slices.EqualFunc(before.Certificate, c.current.Load().Certificate, bytes.Equal) {
 			log.Info("loaded the TLS certificate again", "expires", c.expiry())
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
@@ -29,7 +28,7 @@ func TestOnlyAValidCertificateReplacesAGoodOneAndLoginsFollowIt(t *testing.T) {
 	}
 	issue("first", -1, 1)
 	names, unnamed := new(nameFlags).names(flags)
-	if _, _, err := flags.serving(t.Context(), slog.New(slog.DiscardHandler)); err != nil || unnamed != nil {
+	if _, _, err := flags.serving(t.Context(), settingUp()); err != nil || unnamed != nil {
 		t.Fatal(err, unnamed)
 	}
 	for _, next := range []struct {

@@ -6,7 +6,6 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"fmt"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
@@ -63,7 +62,7 @@ func TestFilesSavedOnWindowsAreRead(t *testing.T) {
 			return readSettings(path, []*kong.Flag{{Value: &kong.Value{Name: "listen"}}})
 		}},
 		"certificate": {certificate, func(path string) (any, error) {
-			return renewableCertificate(t.Context(), path, path, slog.New(slog.DiscardHandler))
+			return renewableCertificate(t.Context(), path, path, settingUp())
 		}},
 	} {
 		for _, form := range []encoding.Encoding{unicode.UTF8BOM, unicode.UTF16(unicode.LittleEndian, unicode.UseBOM), unicode.UTF16(unicode.BigEndian, unicode.UseBOM)} {

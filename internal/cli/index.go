@@ -100,23 +100,18 @@ func (c *indexCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return wrongSettings(err)
 	}
-	groups, err := access.OpenGroups(c.Groups)
-	if err != nil {
-		return wrongSettings(fmt.Errorf("--groups: %w", err))
-	}
-	var holders *access.List
-	if c.Access != "" {
-		if holders, err = access.Open(c.Access, groups); err != nil {
-			return wrongSettings(fmt.Errorf("--access: %w", err))
-		}
-	}
 	logins, err := c.logins()
 	if err != nil {
 		return wrongSettings(err)
 	}
 	log, queue := openLog(os.Stderr, c.LogFormat, c.LogLevel)
 	defer queue.Flush()
-	secure, metrics, err := c.serving(ctx, log)
+	files := &reloadedFiles{log: log}
+	holders, groups, err := openAccess(c.Access, c.Groups, files)
+	if err != nil {
+		return wrongSettings(err)
+	}
+	secure, metrics, err := c.serving(ctx, files)
 	if err != nil {
 		return err
 	}
@@ -130,7 +125,7 @@ func (c *indexCommand) Run(ctx context.Context) error {
 		Nodes:    nodes,
 		Database: database.Config{Source: c.Database},
 		Scope:    scope, SkipPast: c.SkipPast, KeepMonths: int(c.KeepMonths),
-		ConflictFile: c.conflictFile(), Listener: secure(listener), Collectors: append(metrics, queue.Collector()), Token: token, Access: holders, Groups: groups, Logins: logins, Explorer: web.Explorer, Log: log,
+		ConflictFile: c.conflictFile(), Listener: secure(listener), Collectors: append(metrics, queue.Collector(), files.collector()), Token: token, Access: holders, Groups: groups, Logins: logins, Explorer: web.Explorer, Log: log,
 		Guard: guard, Backoff: c.WebhooksBackoff, KeepMessages: c.WebhooksKeep,
 	})
 	if _, ok := errors.AsType[index.SettingsError](err); ok {

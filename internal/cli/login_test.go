@@ -39,7 +39,7 @@ func TestCommandsReadPrivateAccountsWithTheKeysThatTheyAreGiven(t *testing.T) {
 func TestSettingsThatWouldUndoPrivacyAreRefused(t *testing.T) {
 	for _, others := range []string{"clients", "followers"} {
 		flags := nodeFlags{nodeAccessFlags: nodeAccessFlags{Access: os.DevNull, OpenTo: []string{"payers", others}}}
-		if _, err := flags.access(); err == nil {
+		if _, err := flags.access(settingUp()); err == nil {
 			t.Errorf("a node is open to payers and to all %s", others)
 		}
 	}

@@ -71,14 +71,15 @@ func (f *nodeFlags) runOn(ctx context.Context, load func(dir string) (*genesis.G
 	log, queue := openLog(os.Stderr, f.LogFormat, f.LogLevel)
 	defer queue.Flush()
 	s := daemon.Settings{Data: f.Data, Retain: retain, RelayTo: f.RelayTo, Limits: f.Limits, Log: log}
-	s.Collectors = append(s.Collectors, queue.Collector())
+	files := &reloadedFiles{log: log, settingUp: isUnused(f.Data)}
+	s.Collectors = append(s.Collectors, queue.Collector(), files.collector())
 	if err := errors.Join(f.Limits.Check(), checkAddresses("--metrics-listen", f.MetricsListen), checkAddresses("--debug-listen", f.DebugListen)); err != nil {
 		return wrongSettings(err)
 	}
 	s.OldestProtocol = chain.OldestLiveProtocol
 	f.warnOfShortage(s.Log)
 	s.Trusted, s.ConfirmRetain = f.Trusted, f.ConfirmRetain
-	if s.Access, err = f.access(); err != nil {
+	if s.Access, err = f.access(files); err != nil {
 		return wrongSettings(err)
 	}
 	if s.Genesis, err = load(f.Genesis); err != nil {
@@ -91,7 +92,7 @@ func (f *nodeFlags) runOn(ctx context.Context, load func(dir string) (*genesis.G
 		defer s.MetricsListener.Close()
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	if s.Listener, err = f.listen(ctx, &s); err != nil {
+	if s.Listener, err = f.listen(ctx, &s, files); err != nil {
 		return err
 	}
 	group.Go(func() error { return daemon.ServeDebug(ctx, f.DebugListen) })
@@ -107,8 +108,8 @@ func (f *nodeFlags) runOn(ctx context.Context, load func(dir string) (*genesis.G
 	return nil
 }
 
-func (f *nodeFlags) listen(ctx context.Context, s *daemon.Settings) (net.Listener, error) {
-	secure, metrics, err := f.serving(ctx, s.Log)
+func (f *nodeFlags) listen(ctx context.Context, s *daemon.Settings, files *reloadedFiles) (net.Listener, error) {
+	secure, metrics, err := f.serving(ctx, files)
 	if err != nil {
 		return nil, err
 	}

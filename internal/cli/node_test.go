@@ -98,7 +98,7 @@ func TestAWrongSetUpIsExplainedAndLosesNothing(t *testing.T) {
 		if err := os.Remove(marker); err != nil {
 			t.Fatal(err)
 		}
-		o.expect(node+" --tls-cert node.toml --tls-key node.toml", "open to other users")
+		o.expect(node+" --data new --tls-cert node.toml --tls-key node.toml", "open to other users")
 		o.expect(node+" --limit-waits=-1", "negative")
 	}
 	o.expect("verify --genesis genesis --data data", "verified 1 blocks: 1 payments")
@@ -134,26 +134,26 @@ func TestTheUnitRestartsAServiceAfterAnythingButAMistakeInItsSettings(t *testing
 	defer taken.Close()
 	const validator, reader = "validator --config node.toml ", "reader --genesis genesis --data data --listen 127.0.0.1:0 --seeds http://127.0.0.1:1 "
 	for line, mistake := range map[string]bool{
-		"validator --config missing.toml":                    true,
-		"index --no-such-flag":                               true,
-		validator + "--key missing":                          true,
-		validator + "--key node.toml":                        true,
-		validator + "--genesis missing":                      true,
-		validator + "--genesis other":                        true,
-		validator + "--peers 127.0.0.1:1,127.0.0.1:2":        true,
-		validator + "--peer-listen 7500":                     true,
-		validator + "--peer-listen 127.0.0.1:port":           true,
-		validator + "--peers v0.example.com":                 true,
-		validator + "--debug-listen 6060":                    true,
-		validator + "--metrics-listen 9740":                  true,
-		validator + "--peer-listen " + taken.Addr().String(): false,
-		validator + "--listen 7400":                          true,
-		reader + "--seeds nowhere":                           true,
-		reader + "--retain=-1h":                              true,
-		reader + "--limit-waits=-1":                          true,
-		reader + "--tls-cert missing --tls-key key":          true,
-		reader + "--listen " + taken.Addr().String():         false,
-		validator + "--listen " + taken.Addr().String():      false,
+		"validator --config missing.toml":                      true,
+		"index --no-such-flag":                                 true,
+		validator + "--key missing":                            true,
+		validator + "--key node.toml":                          true,
+		validator + "--genesis missing":                        true,
+		validator + "--genesis other":                          true,
+		validator + "--peers 127.0.0.1:1,127.0.0.1:2":          true,
+		validator + "--peer-listen 7500":                       true,
+		validator + "--peer-listen 127.0.0.1:port":             true,
+		validator + "--peers v0.example.com":                   true,
+		validator + "--debug-listen 6060":                      true,
+		validator + "--metrics-listen 9740":                    true,
+		validator + "--peer-listen " + taken.Addr().String():   false,
+		validator + "--listen 7400":                            true,
+		reader + "--seeds nowhere":                             true,
+		reader + "--retain=-1h":                                true,
+		reader + "--limit-waits=-1":                            true,
+		reader + "--data new --tls-cert missing --tls-key key": true,
+		reader + "--listen " + taken.Addr().String():           false,
+		validator + "--listen " + taken.Addr().String():        false,
 	} {
 		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second) // in case a node does start
 		err, status := run(ctx, strings.Fields(line), io.Discard), exitFailure

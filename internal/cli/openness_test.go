@@ -29,7 +29,7 @@ func TestShowingEveryAccountBeyondTheLoopbackTakesASetting(t *testing.T) {
 	} {
 		node, index := nodeFlags{Listen: c.listen}, indexCommand{Listen: c.listen, Access: c.access}
 		node.Access, node.OpenTo, index.OpenTo = c.access, strings.Fields(c.openTo), strings.Fields(c.openTo)
-		_, ofNode := node.access()
+		_, ofNode := node.access(settingUp())
 		if _, ofIndex := index.logins(); (ofNode == nil) != c.starts || (ofIndex == nil) != c.starts {
 			t.Errorf("with %+v, a node says %v, and an index %v", c, ofNode, ofIndex)
 		}

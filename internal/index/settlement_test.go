@@ -2,11 +2,14 @@ package index_test
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"kestrel/api"
+	"kestrel/internal/access"
 	"kestrel/internal/index"
 )
 
@@ -57,5 +60,26 @@ func TestASettlementRefusesASpanThatItCannotAddUp(t *testing.T) {
 				t.Errorf("%s gives %v", query, failure)
 			}
 		}
+	})
+}
+
+func TestASettlementLeavesOutNoGroupThatWasFaultyAtTheStart(t *testing.T) {
+	onSQLite(t, func(t *testing.T, f *fixture) {
+		b := newFirm(f)
+		b.setGroup("bank", stranger, guest)
+		b.trade()
+		must(0, os.WriteFile(filepath.Join(b.folder, "other.csv"), []byte("address\n0x12\n"), 0o600))
+		x := f.start(func(c *index.Config) { b.groups, _ = access.OpenGroups(b.folder); c.Groups = b.groups }).catchUp().client(token)
+		settle := func() (api.Settlement, error) {
+			return x.SettlementBetween(t.Context(), b.times[0], b.times[len(b.times)-1])
+		}
+		if report, err := settle(); err == nil || !strings.Contains(err.Error(), "has a mistake") {
+			t.Errorf("got %+v, %v", report, err)
+		}
+		b.setGroup("other", restaurant, waiter)
+		eventually(t, "the settlement has both groups", func() bool {
+			report, _ := settle()
+			return len(report.Parties) >= 2
+		})
 	})
 }
