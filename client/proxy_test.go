@@ -13,6 +13,7 @@ import (
 
 	"kestrel/client"
 	"kestrel/internal/lab/memnet"
+	"kestrel/internal/lab/realclock"
 	"kestrel/internal/transport/socket"
 )
 
@@ -36,6 +37,7 @@ func tunnelTo(server net.Addr) *httptest.Server {
 }
 
 func TestNodesAreReachedThroughTheEnvironmentsProxy(t *testing.T) {
+	realclock.Need()
 	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if s, err := socket.Accept(w, r, socket.Limits{WritePatience: time.Minute}); err == nil {
 			s.Close()

@@ -121,14 +121,17 @@ func (c *draftValidatorsCommand) Run(ctx context.Context, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	// The client takes its committee from the first node, which must not be one that is behind.
-	slices.SortStableFunc(reports, func(a, b nodeReport) int {
-		return cmp.Compare(cmp.Or(b.Status, new(api.Status)).Epoch, cmp.Or(a.Status, new(api.Status)).Epoch)
-	})
+	// The client takes its committee from the first node to answer, which must not be one that is behind.
+	epochOf := func(r nodeReport) chain.Epoch { return cmp.Or(r.Status, new(api.Status)).Epoch }
+	slices.SortStableFunc(reports, func(a, b nodeReport) int { return cmp.Compare(epochOf(b), epochOf(a)) })
+	ahead := c.clientFlags
+	ahead.Node = nil
 	for i, report := range reports {
-		c.Node[i] = string(report.URL)
+		if c.Node[i] = string(report.URL); epochOf(report) == epochOf(reports[0]) {
+			ahead.Node = append(ahead.Node, c.Node[i])
+		}
 	}
-	connected, err := c.connect(ctx)
+	connected, err := ahead.connect(ctx)
 	if err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -44,7 +45,7 @@ func TestASwitchToThePresentVersionSaysSo(t *testing.T) {
 	onVirtualClock(t, func(t *testing.T, w *wallet) {
 		w.Run()
 		line := fmt.Sprintf("act draft validators --protocol %d --out %s/act --node %s", chain.FirstProtocol, t.TempDir(), w.URLs()[0])
-		err := run(context.WithValue(t.Context(), dialerKey{}, w.DialContext), strings.Fields(line), io.Discard)
+		err := run(w.context(), strings.Fields(line), io.Discard)
 		if err == nil || !strings.Contains(err.Error(), "already runs version") {
 			t.Errorf("the draft gave %v", err)
 		}
@@ -52,76 +53,92 @@ func TestASwitchToThePresentVersionSaysSo(t *testing.T) {
 }
 
 func TestAKeyIsRetiredOnlyOnceItsValidatorUsesTheNext(t *testing.T) {
-	w := newWallet(t)
-	next := w.NewValidatorKey()
-	if err := keyfile.Save(keyfile.Next(w.key), next); err != nil {
-		t.Fatal(err)
-	}
-	expectKey := func(want chain.PrivateKey) {
-		if got, err := keyfile.Load(w.key); err != nil || got.Public() != want.Public() {
-			t.Fatalf("the key file has another key: %v", err)
+	onVirtualClock(t, func(t *testing.T, w *wallet) {
+		next := w.NewValidatorKey()
+		if err := keyfile.Save(keyfile.Next(w.key), next); err != nil {
+			t.Fatal(err)
 		}
-	}
-	w.Nodes[0].SetKeys(w.AccountKeys[0].Public(), new(next.Public()))
-	w.expect("key retire KEY", exitStale, "^$")
-	expectKey(w.AccountKeys[0])
-	w.Nodes[0].SetKeys(next.Public(), nil)
-	w.expect("key retire KEY", 0, "now holds")
-	expectKey(next)
+		expectKey := func(want chain.PrivateKey) {
+			if got, err := keyfile.Load(w.key); err != nil || got.Public() != want.Public() {
+				t.Fatalf("the key file has another key: %v", err)
+			}
+		}
+		w.Nodes[0].SetKeys(w.AccountKeys[0].Public(), new(next.Public()))
+		w.expect("key retire KEY", exitStale, "^$")
+		expectKey(w.AccountKeys[0])
+		w.Nodes[0].SetKeys(next.Public(), nil)
+		w.expect("key retire KEY", 0, "now holds")
+		expectKey(next)
+	})
 }
 
 func TestAChangeIsDraftedFromTheLatestEpochThatAnyNodeKnows(t *testing.T) {
-	w := newWallet(t)
-	behind, ahead := w.NewNode(replica.Options{}), w.NewNode(replica.Options{})
-	behind.Finalize()
-	ahead.Follow(behind)
-	ahead.ChangeValidators(w.Rekey(0))
-	nodes := w.Serve(behind, rpc.Limits{}).URL + "," + w.Serve(ahead, rpc.Limits{}).URL
-	w.expectOf([]string{"act", "draft", "validators", "--remove", "3", "--out", filepath.Join(t.TempDir(), "change.act"), "--node", nodes}, 0, "begin epoch 2")
+	onVirtualClock(t, func(t *testing.T, w *wallet) {
+		behind, ahead := w.NewNode(replica.Options{}), w.NewNode(replica.Options{})
+		behind.Finalize()
+		ahead.Follow(behind)
+		ahead.ChangeValidators(w.Rekey(0))
+		near, far := w.Serve(behind, rpc.Limits{}).URL, w.Serve(ahead, rpc.Limits{}).URL
+		ctx := context.WithValue(t.Context(), dialerKey{}, func(ctx context.Context, network, address string) (net.Conn, error) {
+			if strings.HasSuffix(far, address) {
+				time.Sleep(time.Second)
+			}
+			return w.DialContext(ctx, network, address)
+		})
+		var out strings.Builder
+		succeed(t, run(ctx, []string{"act", "draft", "validators", "--remove", "3", "--out", filepath.Join(t.TempDir(), "change.act"), "--node", near + "," + far}, &out))
+		if !strings.Contains(out.String(), "begin epoch 2") {
+			t.Errorf("the draft says:\n%s", &out)
+		}
+	})
 }
 
 func TestAChangeIsNotDraftedFromTheEpochOfANodeThatIsCatchingUp(t *testing.T) {
-	w := newWallet(t)
-	emptied, ahead := w.NewNode(replica.Options{}), w.NewNode(replica.Options{})
-	ahead.ChangeValidators(w.Rekey(0))
-	node := w.Serve(emptied, rpc.Limits{})
-	node.SetHealth(false, true)
-	time.AfterFunc(time.Second, func() {
-		emptied.Follow(ahead)
-		node.SetHealth(true, false)
+	onVirtualClock(t, func(t *testing.T, w *wallet) {
+		emptied, ahead := w.NewNode(replica.Options{}), w.NewNode(replica.Options{})
+		ahead.ChangeValidators(w.Rekey(0))
+		node := w.Serve(emptied, rpc.Limits{})
+		node.SetHealth(false, true)
+		time.AfterFunc(time.Second, func() {
+			emptied.Follow(ahead)
+			node.SetHealth(true, false)
+		})
+		w.expectOf([]string{"act", "draft", "validators", "--remove", "3", "--out", filepath.Join(t.TempDir(), "change.act"), "--node", node.URL}, 0, "begin epoch 2")
 	})
-	w.expectOf([]string{"act", "draft", "validators", "--remove", "3", "--out", filepath.Join(t.TempDir(), "change.act"), "--node", node.URL}, 0, "begin epoch 2")
 }
 
 func TestAListOfValidatorsSaysIfItsNodeIsStale(t *testing.T) {
-	w := newWallet(t)
-	w.expect("validators --json", 0, `"stale":false`)
-	w.Nodes[0].SetHealth(false, true)
-	w.expect("validators", 0, "epoch 0.*WARNING: this is from a stale node")
-	w.expect("validators --json", 0, `"stale":true`)
+	onVirtualClock(t, func(t *testing.T, w *wallet) {
+		w.expect("validators --json", 0, `"stale":false`)
+		w.Nodes[0].SetHealth(false, true)
+		w.expect("validators", 0, "epoch 0.*WARNING: this is from a stale node")
+		w.expect("validators --json", 0, `"stale":true`)
+	})
 }
 
 func TestAnActShowsASwitchOfVersionOnlyIfItMakesOne(t *testing.T) {
-	w := newWallet(t)
-	node := w.Serve(w.NewNode(replica.Options{}), rpc.Limits{})
-	upgrade := node.ValidatorsAct().Change.(*chain.SetValidators)
-	upgrade.Protocol = 2
-	node.FinalizeActs(w.Act(0, upgrade))
-	for flag, want := range map[string]string{"--remove=3": "epoch 2:\n  Remove validator 3.\n  Every", "--protocol=4": "SWITCH THE PROTOCOL from version 2 to 4"} {
-		path := filepath.Join(t.TempDir(), "change.act")
-		w.expectOf([]string{"act", "draft", "validators", flag, "--out", path, "--node", node.URL}, 0, want)
-		w.expectOf([]string{"act", "show", path}, 0, want)
-	}
+	onVirtualClock(t, func(t *testing.T, w *wallet) {
+		node := w.Serve(w.NewNode(replica.Options{}), rpc.Limits{})
+		upgrade := node.ValidatorsAct().Change.(*chain.SetValidators)
+		upgrade.Protocol = 2
+		node.FinalizeActs(w.Act(0, upgrade))
+		for flag, want := range map[string]string{"--remove=3": "epoch 2:\n  Remove validator 3.\n  Every", "--protocol=4": "SWITCH THE PROTOCOL from version 2 to 4"} {
+			path := filepath.Join(t.TempDir(), "change.act")
+			w.expectOf([]string{"act", "draft", "validators", flag, "--out", path, "--node", node.URL}, 0, want)
+			w.expectOf([]string{"act", "show", path}, 0, want)
+		}
+	})
 }
 
 func TestARestartThatAnEarlierReleaseDraftedCanBeShownButNotSubmitted(t *testing.T) {
-	w := newWallet(t)
-	node, path := w.NewNode(replica.Options{}), filepath.Join(t.TempDir(), "restart.act")
-	node.Finalize()
-	file := &actfile.File{Network: node.Network(), Act: w.OrdinaryRestartProof(node.LatestLock(), 8).Act}
-	if err := file.Create(path); err != nil {
-		t.Fatal(err)
-	}
-	w.expectOf([]string{"act", "show", path}, 0, "RESTART THE CHAIN")
-	w.expectOf([]string{"act", "submit", path, "--node", w.Nodes[0].URL}, exitUsage, "^$")
+	onVirtualClock(t, func(t *testing.T, w *wallet) {
+		node, path := w.NewNode(replica.Options{}), filepath.Join(t.TempDir(), "restart.act")
+		node.Finalize()
+		file := &actfile.File{Network: node.Network(), Act: w.OrdinaryRestartProof(node.LatestLock(), 8).Act}
+		if err := file.Create(path); err != nil {
+			t.Fatal(err)
+		}
+		w.expectOf([]string{"act", "show", path}, 0, "RESTART THE CHAIN")
+		w.expectOf([]string{"act", "submit", path, "--node", w.Nodes[0].URL}, exitUsage, "^$")
+	})
 }

@@ -15,6 +15,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"kestrel/internal/lab/realclock"
 )
 
 func TestARenewedCertificateIsTakenUpWithoutASignal(t *testing.T) {
@@ -34,6 +36,7 @@ func TestARenewedCertificateIsTakenUpWithoutASignal(t *testing.T) {
 }
 
 func TestAnIndexServesOverTLSAndSaysWhenItsCertificateExpires(t *testing.T) {
+	realclock.Need()
 	t.Chdir(t.TempDir())
 	expires := time.Now().Add(time.Hour)
 	mustSucceed(t, os.WriteFile("tls.pem", []byte(selfSigned(t, expires)), 0o600))

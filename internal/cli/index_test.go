@@ -10,9 +10,12 @@ import (
 	"time"
 
 	"github.com/alecthomas/kong"
+
+	"kestrel/internal/lab/realclock"
 )
 
 func TestAnIndexWithWrongSettingsIsNotStartedAgain(t *testing.T) {
+	realclock.Need()
 	t.Chdir(t.TempDir())
 	for name, text := range map[string]string{"notes.txt": "This is no database.", "no-nodes.toml": "node = []", "no-units.toml": "webhooks-backoff = [60, 600]"} {
 		if err := os.WriteFile(name, []byte(text), 0o600); err != nil {

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"context"
 	"io"
 	"strings"
 	"testing"
@@ -11,7 +10,7 @@ import (
 // expectAdvice runs a command that must fail with some words.
 func (w *wallet) expectAdvice(command, words string) {
 	w.t.Helper()
-	if err := run(context.WithValue(w.t.Context(), dialerKey{}, w.DialContext), w.args(command), io.Discard); err == nil || !strings.Contains(err.Error(), words) {
+	if err := run(w.context(), w.args(command), io.Discard); err == nil || !strings.Contains(err.Error(), words) {
 		w.t.Errorf("%s: got %v, want %q", command, err, words)
 	}
 }

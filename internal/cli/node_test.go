@@ -19,6 +19,7 @@ import (
 
 	"kestrel/chain"
 	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/lab/realclock"
 	"kestrel/internal/state/keyfile"
 	"kestrel/internal/state/replica"
 	"kestrel/internal/state/store"
@@ -116,6 +117,7 @@ func TestAValidatorDoesNotStartWithoutAPlaceForItsRecord(t *testing.T) {
 }
 
 func TestTheUnitRestartsAServiceAfterAnythingButAMistakeInItsSettings(t *testing.T) {
+	realclock.Need()
 	unit, err := os.ReadFile("../../deploy/kestrel@.service")
 	if err != nil {
 		t.Fatal(err)

@@ -12,10 +12,12 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/lab/realclock"
 )
 
 // It replaces os.Stderr, and so cannot run in parallel.
 func TestAStatementWarnsOfRefundsThatItsIndexCannotCheck(t *testing.T) {
+	realclock.Need()
 	shop, asOf, claim := chain.Address{1}, api.IndexAsOf{Final: 9, Since: 1}, api.IndexedPayment{Level: chain.Final}
 	claim.Outcome, claim.Purchase = chain.Paid, chain.Purchase{Payer: shop, Payee: chain.Address{2}, Amount: 1, Refunds: chain.ID{1}}
 	index := httptest.NewServer(http.HandlerFunc(func(to http.ResponseWriter, r *http.Request) {

@@ -3,9 +3,10 @@ package cli
 import "testing"
 
 func TestAnEmptyListMakesNoTokenForEverything(t *testing.T) {
-	w := newWallet(t)
-	command := []string{"token", "new", w.key + ".token", "--name", "shop"}
-	w.expectOf(append(command, "--accounts", ""), exitUsage, "^$")
-	w.expectOf(append(command, "--groups", ""), exitUsage, "^$")
-	w.expectOf(append(command, "--groups", "acme"), 0, "acme.*sha256")
+	onVirtualClock(t, func(t *testing.T, w *wallet) {
+		command := []string{"token", "new", w.key + ".token", "--name", "shop"}
+		w.expectOf(append(command, "--accounts", ""), exitUsage, "^$")
+		w.expectOf(append(command, "--groups", ""), exitUsage, "^$")
+		w.expectOf(append(command, "--groups", "acme"), 0, "acme.*sha256")
+	})
 }

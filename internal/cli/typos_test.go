@@ -24,7 +24,7 @@ func TestAKeysAddressHasItsChecksumInJSON(t *testing.T) {
 // answering runs a command at a terminal, and returns what it asked there.
 func (w *wallet) answering(answer, line string) (asked string, _ error) {
 	var questions strings.Builder
-	ctx := context.WithValue(w.t.Context(), dialerKey{}, w.DialContext)
+	ctx := w.context()
 	err := run(context.WithValue(ctx, terminalKey{}, &terminal{strings.NewReader(answer), &questions}), w.args(line), io.Discard)
 	return questions.String(), err
 }

@@ -53,6 +53,11 @@ func walletOf(t *testing.T, cluster *rpctest.Cluster) *wallet {
 	return w
 }
 
+// context has commands connect on the nodes' network.
+func (w *wallet) context() context.Context {
+	return context.WithValue(w.t.Context(), dialerKey{}, w.DialContext)
+}
+
 func (w *wallet) args(line string) []string {
 	values := map[string]string{"KEY": w.key, "SHOP": w.Address(1).String(), "ME": w.Address(0).String()}
 	return strings.Fields(placeholder.ReplaceAllStringFunc(line, func(name string) string { return values[name] }) + " --node " + w.Nodes[0].URL)
@@ -71,7 +76,7 @@ func (w *wallet) expect(line string, code int, pattern string) {
 func (w *wallet) expectOf(args []string, code int, pattern string) string {
 	w.t.Helper()
 	var out strings.Builder
-	got, err := 0, run(context.WithValue(w.t.Context(), dialerKey{}, w.DialContext), args, &out)
+	got, err := 0, run(w.context(), args, &out)
 	if exit, ok := errors.AsType[exitError](err); ok {
 		got = exit.code
 	} else if err != nil {
@@ -84,156 +89,163 @@ func (w *wallet) expectOf(args []string, code int, pattern string) string {
 }
 
 func TestPayingAndReconciling(t *testing.T) {
-	w := newWallet(t)
-	w.Run()
-	const pay = "pay --key KEY --to SHOP --purchase KEY.purchase --reference =1+1 --amount "
-	w.expect(pay+"1.50", 0, `Paying 1.50 .*paid +\d+ ms.*locked +\d+ ms.*final +\d+ ms`)
-	w.expect(pay+"1.50 --json", 0, `^\{.*"outcome":"paid".*"proof".*\}\n$`)
-	w.expect(pay+"2.50", exitUsage, `^$`)
-	w.expect("pay --key KEY --purchase KEY.purchase", 0, `Paying 1.50 .*final`)
-	w.expect("pay --key KEY --purchase KEY.purchase --amount 2.50", exitUsage, `^$`)
-	w.expect("pay --key KEY --purchase KEY.missing", exitUsage, `^$`)
-	w.expect("pay --key KEY --amount 1 --to "+chain.Address{}.String(), exitUsage, `^$`)
-	w.expect("pay --key KEY --to SHOP --amount 100 --json", exitDeclined, `"outcome":"declined","reason":"insufficient_funds"`)
-	w.expect("pay --key KEY --to SHOP --amount 0.0000001", exitUsage, `^$`)
-	w.expect("pay --key KEY --to 0xABcdef0000000000000000000000000000000000 --amount 1", exitUsage, `^$`)
+	onVirtualClock(t, func(t *testing.T, w *wallet) {
+		w.Run()
+		const pay = "pay --key KEY --to SHOP --purchase KEY.purchase --reference =1+1 --amount "
+		w.expect(pay+"1.50", 0, `Paying 1.50 .*paid +\d+ ms.*locked +\d+ ms.*final +\d+ ms`)
+		w.expect(pay+"1.50 --json", 0, `^\{.*"outcome":"paid".*"proof".*\}\n$`)
+		w.expect(pay+"2.50", exitUsage, `^$`)
+		w.expect("pay --key KEY --purchase KEY.purchase", 0, `Paying 1.50 .*final`)
+		w.expect("pay --key KEY --purchase KEY.purchase --amount 2.50", exitUsage, `^$`)
+		w.expect("pay --key KEY --purchase KEY.missing", exitUsage, `^$`)
+		w.expect("pay --key KEY --amount 1 --to "+chain.Address{}.String(), exitUsage, `^$`)
+		w.expect("pay --key KEY --to SHOP --amount 100 --json", exitDeclined, `"outcome":"declined","reason":"insufficient_funds"`)
+		w.expect("pay --key KEY --to SHOP --amount 0.0000001", exitUsage, `^$`)
+		w.expect("pay --key KEY --to 0xABcdef0000000000000000000000000000000000 --amount 1", exitUsage, `^$`)
 
-	w.expect("balance SHOP --prove", 0, `^101.50 XTS \(final, with the amount proven.*Only the node says`)
-	w.expect("balance KEY --level paid --json", 0, `"balance":"98500000"`)
-	w.expect("statement SHOP", 0, `^time,block,id,payer,payee,amount,reference,refunds,currency\n[^\n]*,1.50,'=1\+1,,XTS\n$`)
-	w.expect("statement ME", 0, `currency\n[^\n]*,-1.50,[^\n]*\n$`)
-	w.expect("statement ME --from-block 999999", exitUsage, `^$`)
+		w.expect("balance SHOP --prove", 0, `^101.50 XTS \(final, with the amount proven.*Only the node says`)
+		w.expect("balance KEY --level paid --json", 0, `"balance":"98500000"`)
+		w.expect("statement SHOP", 0, `^time,block,id,payer,payee,amount,reference,refunds,currency\n[^\n]*,1.50,'=1\+1,,XTS\n$`)
+		w.expect("statement ME", 0, `currency\n[^\n]*,-1.50,[^\n]*\n$`)
+		w.expect("statement ME --from-block 999999", exitUsage, `^$`)
+	})
 }
 
 func (w *wallet) request(flags string) string {
 	w.t.Helper()
 	var out strings.Builder
-	if err := run(w.t.Context(), w.args("request --to SHOP "+flags), &out); err != nil {
+	if err := run(w.context(), w.args("request --to SHOP "+flags), &out); err != nil {
 		w.t.Fatal(err)
 	}
 	return strings.TrimSuffix(out.String(), "\n")
 }
 
 func TestPayingARequest(t *testing.T) {
-	w := newWallet(t)
-	other := " --node " + w.Serve(w.NewNode(replica.Options{}), rpc.Limits{}).URL // In this version an expiry takes two.
-	w.Run()
-	first, second := w.request("--amount 1.50 --reference café"), w.request("--amount 1.50 --reference café")
-	const now, already = `final +\d+ ms[^\n]*\n$`, `already paid the request: 1.50 `
-	for _, run := range [][2]string{{first, now}, {first, already}, {second, now}, {first, already}} {
-		w.expect("pay --key KEY "+run[0], 0, `^Paying 1.50 XTS to 0x\w+ for "café"\n.*`+run[1])
-	}
-	w.expect("balance SHOP", 0, `^103.00 `)
-	w.expect("receipt "+first, 0, `^final: 1.50 XTS from .* for "café"`)
-	w.expect("request --to SHOP --amount 2 --json", 0, `^\{"uri":"kestrel:0x.*"amount":"2000000".*\}\n$`)
+	onVirtualClock(t, func(t *testing.T, w *wallet) {
+		other := " --node " + w.Serve(w.NewNode(replica.Options{}), rpc.Limits{}).URL // In this version an expiry takes two.
+		w.Run()
+		first, second := w.request("--amount 1.50 --reference café"), w.request("--amount 1.50 --reference café")
+		const now, already = `final +\d+ ms[^\n]*\n$`, `already paid the request: 1.50 `
+		for _, run := range [][2]string{{first, now}, {first, already}, {second, now}, {first, already}} {
+			w.expect("pay --key KEY "+run[0], 0, `^Paying 1.50 XTS to 0x\w+ for "café"\n.*`+run[1])
+		}
+		w.expect("balance SHOP", 0, `^103.00 `)
+		w.expect("receipt "+first, 0, `^final: 1.50 XTS from .* for "café"`)
+		w.expect("request --to SHOP --amount 2 --json", 0, `^\{"uri":"kestrel:0x.*"amount":"2000000".*\}\n$`)
 
-	unpaid := w.request("--amount 1 --lifetime 1s")
-	w.expect("receipt --json "+unpaid, exitUndecided, `^\{"outcome":"undecided"\}`)
-	w.expect("receipt --json "+unpaid+other, exitExpired, `^\{"outcome":"expired"\}`)
-	w.expect("pay --key KEY "+unpaid+other, exitExpired, `^Paying`)
+		unpaid := w.request("--amount 1 --lifetime 1s")
+		w.expect("receipt --json "+unpaid, exitUndecided, `^\{"outcome":"undecided"\}`)
+		w.expect("receipt --json "+unpaid+other, exitExpired, `^\{"outcome":"expired"\}`)
+		w.expect("pay --key KEY "+unpaid+other, exitExpired, `^Paying`)
 
-	w.expect("pay --key KEY --amount 1 "+first, exitUsage, `^$`)
-	w.expect("pay --key KEY --amount 1", exitUsage, `^$`)
-	w.expect("pay --key KEY "+first[:len(first)-1], exitUsage, `^$`)
-	w.expect("pay --key KEY "+first[:len(first)-64]+strings.Repeat("1", 64), exitFailure, `^$`)
-	w.expect("request --to SHOP --amount 1 --lifetime 2m", exitUsage, `^$`)
+		w.expect("pay --key KEY --amount 1 "+first, exitUsage, `^$`)
+		w.expect("pay --key KEY --amount 1", exitUsage, `^$`)
+		w.expect("pay --key KEY "+first[:len(first)-1], exitUsage, `^$`)
+		w.expect("pay --key KEY "+first[:len(first)-64]+strings.Repeat("1", 64), exitFailure, `^$`)
+		w.expect("request --to SHOP --amount 1 --lifetime 2m", exitUsage, `^$`)
+	})
 }
 
 func TestReceiptTellsHowAPurchaseEnded(t *testing.T) {
-	w := newWallet(t)
-	paid, declined, unsent := w.Purchase(0, 1, 1_500_000), w.Purchase(2, 1, chaintest.Funds+1), w.Purchase(0, 1, 1)
-	w.Nodes[0].Finalize(paid, declined)
-	w.expect("receipt "+w.ID(paid).String(), 0, `^final: 1.50 XTS from 0x\w+ to `+w.Address(1).String())
-	w.expect("receipt --json "+w.ID(declined).String(), exitDeclined, `"outcome":"declined","reason":"insufficient_funds"`)
-	w.expect("receipt 0x"+strings.Repeat("1", 64), exitUsage, `^$`)
-	w.expect("receipt --timeout 3s "+w.ID(unsent).String(), exitUndecided, `^$`)
-	w.Slot = unsent.Expiry.LastSlot()
-	w.Nodes[0].Finalize()
-	w.expect("receipt "+w.ID(unsent).String()+" --node "+w.Serve(w.Nodes[0].Node, rpc.Limits{}).URL, exitExpired, `^$`)
+	onVirtualClock(t, func(t *testing.T, w *wallet) {
+		paid, declined, unsent := w.Purchase(0, 1, 1_500_000), w.Purchase(2, 1, chaintest.Funds+1), w.Purchase(0, 1, 1)
+		w.Nodes[0].Finalize(paid, declined)
+		w.expect("receipt "+w.ID(paid).String(), 0, `^final: 1.50 XTS from 0x\w+ to `+w.Address(1).String())
+		w.expect("receipt --json "+w.ID(declined).String(), exitDeclined, `"outcome":"declined","reason":"insufficient_funds"`)
+		w.expect("receipt 0x"+strings.Repeat("1", 64), exitUsage, `^$`)
+		w.expect("receipt --timeout 3s "+w.ID(unsent).String(), exitUndecided, `^$`)
+		w.Slot = unsent.Expiry.LastSlot()
+		w.Nodes[0].Finalize()
+		w.expect("receipt "+w.ID(unsent).String()+" --node "+w.Serve(w.Nodes[0].Node, rpc.Limits{}).URL, exitExpired, `^$`)
+	})
 }
 
 func TestAStaleNodeLeavesThingsUndecided(t *testing.T) {
-	w := newWallet(t)
-	w.expect("status", 0, `read node .* \d+\.\d+\.\d+-dev\+\w+ +current`)
-	w.Nodes[0].SetHealth(true, true)
-	w.expect("status --json", exitStale, `"stale":true`)
-	saved := client.Purchase{ChainID: w.Genesis.Network.ID, Purchase: w.Purchase(0, 1, chain.Unit)}
-	if err := savePurchase(w.key+".purchase", saved); err != nil {
-		t.Fatal(err)
-	}
-	w.expect("pay --key KEY --to SHOP --amount 1 --purchase KEY.purchase --timeout 3s --json", exitUndecided, `"outcome":"undecided"`)
-	// A new purchase needs the chain's time, which a stale node cannot tell.
-	w.expect("pay --key KEY --to SHOP --amount 1 --timeout 3s --json", exitFailure, `^$`)
-	w.expect("balance SHOP", exitStale, `^$`)
+	onVirtualClock(t, func(t *testing.T, w *wallet) {
+		w.expect("status", 0, `read node .* \d+\.\d+\.\d+-dev\+\w+ +current`)
+		w.Nodes[0].SetHealth(true, true)
+		w.expect("status --json", exitStale, `"stale":true`)
+		saved := client.Purchase{ChainID: w.Genesis.Network.ID, Purchase: w.Purchase(0, 1, chain.Unit)}
+		if err := savePurchase(w.key+".purchase", saved); err != nil {
+			t.Fatal(err)
+		}
+		w.expect("pay --key KEY --to SHOP --amount 1 --purchase KEY.purchase --timeout 3s --json", exitUndecided, `"outcome":"undecided"`)
+		// A new purchase needs the chain's time, which a stale node cannot tell.
+		w.expect("pay --key KEY --to SHOP --amount 1 --timeout 3s --json", exitFailure, `^$`)
+		w.expect("balance SHOP", exitStale, `^$`)
+	})
 }
 
 func TestStatusFailsIfCurrentNodesStayInDifferentEpochs(t *testing.T) {
-	w := newWallet(t)
-	node := w.NewNode(replica.Options{})
-	node.ChangeValidators(w.Rekey(0))
-	w.expectOf([]string{"status", "--node", w.Nodes[0].URL + "," + w.Serve(node, rpc.Limits{}).URL}, exitStale, "current.*current")
+	onVirtualClock(t, func(t *testing.T, w *wallet) {
+		node := w.NewNode(replica.Options{})
+		node.ChangeValidators(w.Rekey(0))
+		w.expectOf([]string{"status", "--node", w.Nodes[0].URL + "," + w.Serve(node, rpc.Limits{}).URL}, exitStale, "current.*current")
+	})
 }
 
 func TestPaySaysWhenPaidIsTakenBack(t *testing.T) {
-	w := newWallet(t)
-	node := w.Nodes[0]
-	w.Slot += chain.Slot(7 * time.Minute / chain.SlotDuration) // The chain's time is far from the wall clock.
-	node.Finalize()
-	sent := make(chan chain.Purchase, 1)
-	node.Intercept(func(p *chain.Payment, reply func(api.Acceptance, *api.Error)) {
-		select {
-		case sent <- p.Purchase:
-		default:
-		}
-		reply(api.Acceptance{LastSlot: p.Expiry.LastSlot()}, nil)
-	})
-	printed, out := io.Pipe()
-	go func() { out.CloseWithError(run(t.Context(), w.args("pay --key KEY --to SHOP --amount 1"), out)) }()
-	var purchase chain.Purchase
-	var words []string
-	lines := bufio.NewScanner(printed)
-	for lines.Scan() {
-		switch words = append(words, strings.Fields(lines.Text())[0]); words[len(words)-1] {
-		case "Purchase":
-			purchase = <-sent
-			node.Propose(purchase)
-		case "paid":
-			if len(words) == 3 {
-				node.Fork(1)
+	onVirtualClock(t, func(t *testing.T, w *wallet) {
+		node := w.Nodes[0]
+		w.Slot += chain.Slot(7 * time.Minute / chain.SlotDuration) // The chain's time is far from the wall clock.
+		node.Finalize()
+		sent := make(chan chain.Purchase, 1)
+		node.Intercept(func(p *chain.Payment, reply func(api.Acceptance, *api.Error)) {
+			select {
+			case sent <- p.Purchase:
+			default:
 			}
-		case "revoked":
-			node.Finalize(purchase)
+			reply(api.Acceptance{LastSlot: p.Expiry.LastSlot()}, nil)
+		})
+		printed, out := io.Pipe()
+		go func() { out.CloseWithError(run(w.context(), w.args("pay --key KEY --to SHOP --amount 1"), out)) }()
+		var purchase chain.Purchase
+		var words []string
+		lines := bufio.NewScanner(printed)
+		for lines.Scan() {
+			switch words = append(words, strings.Fields(lines.Text())[0]); words[len(words)-1] {
+			case "Purchase":
+				purchase = <-sent
+				node.Propose(purchase)
+			case "paid":
+				if len(words) == 3 {
+					node.Fork(1)
+				}
+			case "revoked":
+				node.Finalize(purchase)
+			}
 		}
-	}
-	if got := strings.Join(words, " "); got != "Paying Purchase paid revoked paid locked final" || lines.Err() != nil {
-		t.Fatalf("pay printed the steps %q, and ended with %v", got, lines.Err())
-	}
+		if got := strings.Join(words, " "); got != "Paying Purchase paid revoked paid locked final" || lines.Err() != nil {
+			t.Fatalf("pay printed the steps %q, and ended with %v", got, lines.Err())
+		}
+	})
 }
 
 func TestWatchTellsAPaymentsStory(t *testing.T) {
-	w := newWallet(t)
-	node, kept, lost := w.Nodes[0], w.Purchase(0, 1, 1_000_000), w.Purchase(0, 1, 2_000_000)
-	node.Propose(kept)
-	node.Propose(lost)
-	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
-	defer cancel()
-	output, out := io.Pipe()
-	go func() { out.CloseWithError(run(ctx, w.args("watch SHOP"), out)) }()
-	lines := bufio.NewScanner(output)
-	hear := func(patterns ...string) {
-		t.Helper()
-		for _, pattern := range patterns {
-			if !lines.Scan() || !regexp.MustCompile(pattern).MatchString(lines.Text()) {
-				t.Fatalf("got %q (%v), want %s", lines.Text(), lines.Err(), pattern)
+	onVirtualClock(t, func(t *testing.T, w *wallet) {
+		node, kept, lost := w.Nodes[0], w.Purchase(0, 1, 1_000_000), w.Purchase(0, 1, 2_000_000)
+		node.Propose(kept)
+		node.Propose(lost)
+		ctx, cancel := context.WithTimeout(w.context(), 30*time.Second)
+		defer cancel()
+		output, out := io.Pipe()
+		go func() { out.CloseWithError(run(ctx, w.args("watch SHOP"), out)) }()
+		lines := bufio.NewScanner(output)
+		hear := func(patterns ...string) {
+			t.Helper()
+			for _, pattern := range patterns {
+				if !lines.Scan() || !regexp.MustCompile(pattern).MatchString(lines.Text()) {
+					t.Fatalf("got %q (%v), want %s", lines.Text(), lines.Err(), pattern)
+				}
 			}
 		}
-	}
-	hear(`^Watching`, `1.1 +paid +1.00`, `1.2 +paid +2.00`)
-	node.Fork(1)
-	node.Finalize()
-	hear(`revoked +2.00`, `locked +1.00`, `final +1.00`)
-	cancel()
-	hear(`^$`, `--cursor \S+`)
+		hear(`^Watching`, `1.1 +paid +1.00`, `1.2 +paid +2.00`)
+		node.Fork(1)
+		node.Finalize()
+		hear(`revoked +2.00`, `locked +1.00`, `final +1.00`)
+		cancel()
+		hear(`^$`, `--cursor \S+`)
+	})
 }
 
 func TestANewKeyIsShownAgainAndNeverReplaced(t *testing.T) {
@@ -266,9 +278,10 @@ func TestBashCompletesCommandsAndFlags(t *testing.T) {
 }
 
 func TestTextThatIsNotUTF8IsRefusedAndNeverAltered(t *testing.T) {
-	w := newWallet(t)
-	w.Run()
-	w.expectOf(append(w.args("pay --key KEY --to SHOP --amount 1"), "--reference", "caf\xe9"), exitUsage, `^$`)
+	onVirtualClock(t, func(t *testing.T, w *wallet) {
+		w.Run()
+		w.expectOf(append(w.args("pay --key KEY --to SHOP --amount 1"), "--reference", "caf\xe9"), exitUsage, `^$`)
+	})
 }
 
 // The test's own program stands for kestrel, because only a real standard output brings the signal.

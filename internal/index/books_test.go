@@ -124,7 +124,7 @@ func (b *firm) expectStatements(x *client.Index, first, last int) {
 		for _, s := range page.Statements {
 			account, balance, entries := slices.Index(b.accounts(0, 1, 2, 3), s.Account), s.Opening, client.PeriodQuery{From: query.From, To: query.To, Limit: 25}
 			for more := true; more; more = entries.Page != "" {
-				page := must(x.Entries(t.Context(), s.Account, entries))
+				page := must(x.Entries(insisting(t.Context()), s.Account, entries))
 				entries.Page = page.Next
 				for _, e := range page.Entries {
 					balance += map[bool]chain.Amount{false: e.Amount, true: -e.Amount}[e.Out]
@@ -156,7 +156,7 @@ func (b *firm) expectTotals(x *client.Index, group string, members ...int) {
 	var got, want [7][8]uint64
 	add(&got, patiently(t, func() (api.DailyTotals, error) { return x.GroupTotals(t.Context(), group, days) }))
 	for _, account := range b.accounts(members...) {
-		add(&want, must(x.DailyTotals(t.Context(), account, days)))
+		add(&want, must(x.DailyTotals(insisting(t.Context()), account, days)))
 	}
 	if got != want {
 		t.Fatalf("the group of %v has the totals\n%v, not\n%v", members, got, want)
@@ -192,7 +192,7 @@ func TestStatementsAgreeWithTheLedgerForEveryKindOfPayment(t *testing.T) {
 
 		kinds := map[string]bool{}
 		for _, account := range b.accounts(0, 1, 3) {
-			for _, e := range must(x.Entries(t.Context(), account, client.PeriodQuery{})).Entries {
+			for _, e := range must(x.Entries(insisting(t.Context()), account, client.PeriodQuery{})).Entries {
 				kinds[e.Kind] = true
 			}
 		}

@@ -52,7 +52,7 @@ func TestHoldsHaveTheirOwnStatusAndWebhooksAndCountAsNoMoney(t *testing.T) {
 		}
 
 		for hold, want := range map[chain.Purchase]string{taken: "captured 0 60 40", freed: "released 0 0 100", forgotten: "expired 0 30 70", long: "open 100 0 0"} {
-			status := must(s.client(token).Hold(t.Context(), f.ID(hold), chain.Final)).Payment.Hold
+			status := must(s.client(token).Hold(insisting(t.Context()), f.ID(hold), chain.Final)).Payment.Hold
 			if got := fmt.Sprintf("%s %d %d %d", status.State, status.Held, status.Captured, status.Released); got != want {
 				t.Errorf("the hold %q is %s, not %s", hold.Reference, got, want)
 			}

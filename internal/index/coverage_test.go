@@ -98,7 +98,7 @@ func TestAnEndpointThatIsAddedAgainWithATokenTakesOverWhatItIsOwed(t *testing.T)
 		f.node.Propose(f.Purchase(0, 1, 1))
 		s.catchUp()
 		shop.mu.Lock()
-		shop.endpoint = must(s.client("shop").CreateWebhook(t.Context(), api.WebhookEndpoint{URL: shop.url, Account: f.Address(1)}))
+		shop.endpoint = must(s.client("shop").CreateWebhook(insisting(t.Context()), api.WebhookEndpoint{URL: shop.url, Account: f.Address(1)}))
 		shop.mu.Unlock()
 		if _, listed := s.raw("GET /v1/webhooks", token); strings.Count(listed, shop.url) != 1 {
 			t.Fatalf("the endpoints are %s", listed)
@@ -156,7 +156,7 @@ func TestAStaleIndexDoesNotCallARequestsHoldOpen(t *testing.T) {
 		bill.HoldSeconds, bill.Salt = 3600, chain.Salt([]byte(chain.RequestMark+"order"))
 		f.node.Finalize(bill.Purchase(f.Address(1)))
 		s := f.start().catchUp()
-		must(s.client(token).RequestStatus(t.Context(), bill, chain.Final))
+		must(s.client(token).RequestStatus(insisting(t.Context()), bill, chain.Final))
 		f.node.SetHealth(true, true)
 		s.awaitStatus("it is stale", func(status api.IndexStatus) bool { return status.AsOf.Stale })
 		if status, err := s.client(token).RequestStatus(t.Context(), bill, chain.Final); reasonOf(err) != api.IndexBehind {

@@ -84,7 +84,7 @@ func TestAnIndexWaitsForTheDateOfAnEditThatItDidNotSee(t *testing.T) {
 		for range 2 { // A restart does not make it guess.
 			s = f.start(withAcme)
 			time.Sleep(10 * time.Second)
-			problem := must(s.client(token).Status(t.Context())).Problem
+			problem := must(s.client(token).Status(insisting(t.Context()))).Problem
 			if !strings.Contains(problem, leaver.String()+" with a member_until") || !strings.Contains(problem, newcomer.String()+" a member_since") || len(acme.all()) > 0 {
 				t.Fatalf("it has sent %d messages, and its problem is %q", len(acme.all()), problem)
 			}

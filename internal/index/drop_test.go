@@ -105,7 +105,7 @@ func TestADroppedMonthIsUnknownAndWhatOutlivesItStaysRight(t *testing.T) {
 		b.expectTotals(x, "all", 0, 1, 2, 3)
 		s.expectState(paid, chain.Final, api.RequestPaid)
 		s.expectState(unpaid, chain.Final, api.RequestOpen)
-		tab, refunds := must(x.Hold(t.Context(), f.ID(hold), chain.Final)), get[api.RefundPage](s, "/v1/payments/%v/refunds", f.ID(returned))
+		tab, refunds := must(x.Hold(insisting(t.Context()), f.ID(hold), chain.Final)), get[api.RefundPage](s, "/v1/payments/%v/refunds", f.ID(returned))
 		if tab.Payment.Hold.Held != 70 || tab.Steps[0].Refunded.Int64() != 3 || refunds.Refunded.Int64() != 18 || len(refunds.Payments) != 2 {
 			t.Errorf("the hold is %+v, and the refunds are %+v", tab, refunds)
 		}

@@ -73,6 +73,7 @@ func onSQLite(t *testing.T, test func(*testing.T, *fixture)) {
 
 func onTheRealClock(t *testing.T, kind string, test func(*testing.T, *fixture)) {
 	t.Parallel()
+	defer memnet.FailOnPanic(t)
 	test(t, newFixture(t, kind, nil))
 }
 
@@ -219,8 +220,12 @@ func (s *service) client(bearer string) *client.Index {
 }
 
 // call returns the answer, or the error that the index sent.
-func call[T any](s *service, method, path, body, bearer string) (answer T, failure *api.IndexError) {
-	request := must(http.NewRequest(method, s.url+path, strings.NewReader(body)))
+func call[T any](s *service, method, path, body, bearer string) (T, *api.IndexError) {
+	return callIn[T](context.Background(), s, method, path, body, bearer)
+}
+
+func callIn[T any](ctx context.Context, s *service, method, path, body, bearer string) (answer T, failure *api.IndexError) {
+	request := must(http.NewRequestWithContext(ctx, method, s.url+path, strings.NewReader(body)))
 	request.Header.Set("Accept", "application/json")
 	request.Header.Set("Authorization", "Bearer "+bearer)
 	response := must(s.http.Do(request))
@@ -244,7 +249,7 @@ func try[T any](s *service, path string) (T, *api.IndexError) {
 func get[T any](s *service, format string, args ...any) T {
 	s.f.t.Helper()
 	path := fmt.Sprintf(format, args...)
-	answer, failure := try[T](s, path)
+	answer, failure := callIn[T](insisting(context.Background()), s, http.MethodGet, path, "", token)
 	if failure != nil {
 		s.f.t.Fatalf("%s: %v", path, failure)
 	}

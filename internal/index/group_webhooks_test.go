@@ -113,13 +113,13 @@ func TestAGroupsEndpointHearsOfRequestsAndIsOnlyItsOwners(t *testing.T) {
 		s := f.start(f.withAcme(0)).catchUp()
 		acme, member := s.addAcmesEndpoint(chain.Final), s.client("member")
 		_, err := member.CreateWebhook(t.Context(), api.WebhookEndpoint{URL: acme.url, Group: "acme"})
-		if err == nil || member.DeleteWebhook(t.Context(), acme.endpoint.ID) == nil || len(must(member.Webhooks(t.Context()))) > 0 {
+		if err == nil || member.DeleteWebhook(t.Context(), acme.endpoint.ID) == nil || len(must(member.Webhooks(insisting(t.Context())))) > 0 {
 			t.Error("a member's token reaches the group's endpoints")
 		}
 		if _, err := s.client(token).CreateWebhook(t.Context(), api.WebhookEndpoint{URL: acme.url, Group: "acme", Account: f.Address(0)}); err == nil {
 			t.Error("an endpoint has both a group and an account")
 		}
-		must(0, member.WatchRequest(t.Context(), f.request(1)))
+		must(0, member.WatchRequest(insisting(t.Context()), f.request(1)))
 		f.Slot += 1000
 		f.node.Finalize()
 		s.expectPerMember(acme, "map[0:[request.expired]]")
@@ -161,8 +161,8 @@ func TestAGroupWhoseFileWasMissingHearsOnceOfEachHoldAndRequestThatEnded(t *test
 		passTime(f.tab("before", 20), f.tab("meanwhile", 120), f.tab("afterwards", 200))
 		paid, unpaid := f.request(1), f.request(2)
 		paid.Payee, unpaid.Payee = f.Address(restaurant), f.Address(restaurant)
-		must(0, s.client(token).WatchRequest(t.Context(), paid))
-		must(0, s.client(token).WatchRequest(t.Context(), unpaid))
+		must(0, s.client(token).WatchRequest(insisting(t.Context()), paid))
+		must(0, s.client(token).WatchRequest(insisting(t.Context()), unpaid))
 		s.drain(acme)
 		must(0, s.stop())
 

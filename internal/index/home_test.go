@@ -189,11 +189,11 @@ func TestAnIndexOfAHomeNeverSaysNoOfWhatLiesOutside(t *testing.T) {
 				t.Errorf("%s gives %v", what, err)
 			}
 		}
-		stay := must(x.History(ctx, shop, client.HistoryQuery{From: joined.Add(time.Second), To: left, OldestFirst: true})).Payments
+		stay := must(x.History(insisting(ctx), shop, client.HistoryQuery{From: joined.Add(time.Second), To: left, OldestFirst: true})).Payments
 		if !slices.Equal(idsOf(stay), []chain.ID{f.ID(sale), f.ID(hold), f.ID(refund)}) || !stay[0].RefundsIncomplete || stay[1].Hold != nil || !stay[2].IsRefund {
 			t.Errorf("its stay has %+v", stay)
 		}
-		if status := must(x.RequestStatus(ctx, unpaid, chain.Final)); status.State != api.RequestExpired {
+		if status := must(x.RequestStatus(insisting(ctx), unpaid, chain.Final)); status.State != api.RequestExpired {
 			t.Errorf("a request within its stay is %s", status.State)
 		}
 		s.drain(till)
@@ -450,9 +450,9 @@ func TestSharesDivideASpreadAccountAmongThem(t *testing.T) {
 			if _, err := x.History(ctx, fee, client.HistoryQuery{}); reasonOf(err) != api.IndexNotHeld {
 				t.Errorf("the whole of its history gives %v", err)
 			}
-			part := must(x.DailyTotals(ctx, fee, client.Days{From: day, To: day, Part: true})).Days[0]
+			part := must(x.DailyTotals(insisting(ctx), fee, client.Days{From: day, To: day, Part: true})).Days[0]
 			in, out, refunded = in+part.In.Amount.Int64(), out+part.Out.Amount.Int64(), refunded+part.RefundsOut.Amount.Int64()
-			listed += int64(len(must(x.History(ctx, fee, client.HistoryQuery{Part: true})).Payments))
+			listed += int64(len(must(x.History(insisting(ctx), fee, client.HistoryQuery{Part: true})).Payments))
 			var logged int
 			if must(0, f.sql().QueryRow("SELECT COUNT(*) FROM refund_log").Scan(&logged)); logged != 2 {
 				t.Errorf("share %d has %d of the refunds that the next builds on", n, logged)

@@ -105,7 +105,7 @@ func TestAHoldsAndARequestsEndComeAfterTheirPaymentsInABacklog(t *testing.T) {
 		f.node.Propose(bill.Purchase(f.Address(guest)))
 		s = f.start().catchUp()
 		s.addEndpoint(f.newReceiver(), bill.Payee, chain.Final)
-		must(0, s.client(token).WatchRequest(t.Context(), bill))
+		must(0, s.client(token).WatchRequest(insisting(t.Context()), bill))
 		must(0, s.stop())
 
 		f.node.Finalize()
@@ -124,7 +124,7 @@ func TestADropSparesWhatAPausedEndpointIsOwed(t *testing.T) {
 		f.node.Finalize()
 		s, bill := f.start(f.withAcme(0)).catchUp(), f.request(1)
 		acme := s.addAcmesEndpoint(chain.Final)
-		must(0, s.client(token).WatchRequest(t.Context(), bill))
+		must(0, s.client(token).WatchRequest(insisting(t.Context()), bill))
 		must(0, s.stop())
 
 		f.node.Finalize(bill.Purchase(f.Address(1)))
@@ -150,7 +150,7 @@ func TestAnIndexThatSkipsThePastDoesNotAnnounceAnOlderRequestAsExpired(t *testin
 		s := f.start(func(c *index.Config) { c.SkipPast = true })
 		time.Sleep(time.Second)
 		s.addEndpoint(shop, bill.Payee, chain.Final)
-		must(0, s.client(token).WatchRequest(t.Context(), bill))
+		must(0, s.client(token).WatchRequest(insisting(t.Context()), bill))
 		f.Slot += 1000
 		if heard := types(s.heardInOrder(shop, 1)); len(heard) > 0 {
 			t.Errorf("of a request that was paid, the shop heard %v", heard)
@@ -168,7 +168,7 @@ func TestEachWatchedRequestHasItsTrueEndAcrossASuccessor(t *testing.T) {
 		shop.answer(http.StatusServiceUnavailable)
 		s.addEndpoint(shop, kept.Payee, chain.Final)
 		for _, request := range []chain.Request{kept, brief, link} {
-			must(0, s.client(token).WatchRequest(t.Context(), request))
+			must(0, s.client(token).WatchRequest(insisting(t.Context()), request))
 		}
 		f.Slot += 1000
 		f.node.Finalize()
@@ -181,7 +181,7 @@ func TestEachWatchedRequestHasItsTrueEndAcrossASuccessor(t *testing.T) {
 		shop.requests, shop.status = nil, http.StatusOK
 		shop.mu.Unlock()
 		s = f.start(adopting).awaitChain()
-		must(0, s.client(token).WatchRequest(t.Context(), later))
+		must(0, s.client(token).WatchRequest(insisting(t.Context()), later))
 		ends := map[string]string{}
 		for _, m := range s.heardInOrder(shop, 5) {
 			if m.Request != nil && m.Request.Payment != nil {
@@ -202,7 +202,7 @@ func TestEachWatchedRequestHasItsTrueEndAcrossASuccessor(t *testing.T) {
 		if len(delivered.Messages) != 5 {
 			t.Errorf("%d of 5 messages were delivered", len(delivered.Messages))
 		}
-		must(0, s.client(token).WatchRequest(t.Context(), kept))
+		must(0, s.client(token).WatchRequest(insisting(t.Context()), kept))
 	})
 }
 
@@ -275,7 +275,7 @@ func TestANewMembersRequestCanBeWatchedAtOnce(t *testing.T) {
 		s, bill := f.start(withAcme).catchUp(), f.request(1)
 		s.addAcmesEndpoint(chain.Final)
 		write(f.Address(1), bill.Payee)
-		if err := s.client(token).WatchRequest(t.Context(), bill); err != nil {
+		if err := s.client(token).WatchRequest(insisting(t.Context()), bill); err != nil {
 			t.Error(err)
 		}
 	})
@@ -342,7 +342,7 @@ func TestANewcomerIsToldNothingEarlierBesideAMemberThatComesBack(t *testing.T) {
 		acme := s.addAcmesEndpoint(chain.Final)
 		bill.Payee = f.Address(restaurant)
 		s.addEndpoint(f.newReceiver(), bill.Payee, chain.Final)
-		must(0, s.client(token).WatchRequest(t.Context(), bill))
+		must(0, s.client(token).WatchRequest(insisting(t.Context()), bill))
 		write()
 		f.node.Finalize()
 		must(0, s.catchUp().stop())
@@ -446,7 +446,7 @@ func TestARestartOfAnIndexThatIsBehindLosesNoLeaversWebhook(t *testing.T) {
 		}
 		bill := f.request(1)
 		bill.Payee, bill.Expiry = f.Address(1), f.Slot.Second()+170
-		must(0, s.client(token).WatchRequest(t.Context(), bill))
+		must(0, s.client(token).WatchRequest(insisting(t.Context()), bill))
 		stallAfter(0)
 		for range 300 { // more than one transaction takes
 			f.node.Finalize()

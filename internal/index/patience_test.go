@@ -2,6 +2,7 @@ package index_test
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"net/http"
 	"sync/atomic"
@@ -20,18 +21,33 @@ type patience struct {
 // mayBeStale lets stale answers through at once, for a test that is about to cause them.
 func (s *service) mayBeStale() { s.patience.wantsCurrent.Store(false) }
 
+type insistence struct{}
+
+// insisting marks a question that must succeed. It is asked again for as long as the answer is "behind", and for no other.
+func insisting(ctx context.Context) context.Context {
+	return context.WithValue(ctx, insistence{}, true)
+}
+
+// longestPause is more than any machine stands still, and less than a test may take.
+const longestPause = 5 * time.Minute
+
 func (p *patience) RoundTrip(request *http.Request) (*http.Response, error) {
 	var body []byte
 	if request.Body != nil {
 		body = must(io.ReadAll(request.Body))
 		request.Body.Close()
 	}
-	for tries := 1; ; tries++ {
+	for tries, began := 1, time.Now(); ; tries++ {
 		again := request.Clone(request.Context())
 		if body != nil {
 			again.Body = io.NopCloser(bytes.NewReader(body))
 		}
 		response, stale, err := askOnce(again)
+		if stale && response.StatusCode != http.StatusOK && request.Context().Value(insistence{}) != nil && time.Since(began) < longestPause {
+			time.Sleep(20 * time.Millisecond)
+			tries--
+			continue
+		}
 		if !stale || tries == 5 || !p.wantsCurrent.Load() || !p.recovers(request) {
 			return response, err
 		}

@@ -82,7 +82,7 @@ func TestEachAccountOfAPaymentWithSeveralPostingsSeesItsOwnPart(t *testing.T) {
 
 		// The restaurant has its 90, but not by the terms that it asked for.
 		asked := chain.Request{ChainID: f.Genesis.Network.ID, Payee: first.Payee, Amount: first.Amount, Reference: first.Reference, Expiry: first.Expiry, Salt: first.Salt}
-		if status := must(s.client(token).RequestStatus(t.Context(), asked, chain.Final)); status.State == api.RequestPaid {
+		if status := must(s.client(token).RequestStatus(insisting(t.Context()), asked, chain.Final)); status.State == api.RequestPaid {
 			t.Error("a request was paid by a purchase with other terms")
 		}
 	})

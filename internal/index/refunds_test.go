@@ -225,7 +225,7 @@ func TestARevokedRefundLeavesItsTree(t *testing.T) {
 		for _, want := range []chain.Amount{3, 1} {
 			var answer api.TallyAnswer
 			eventually(t, "the index is current", func() bool {
-				answer = must(s.client(token).Tally(t.Context(), f.ID(sale), sale.Payee, 0))
+				answer = must(s.client(token).Tally(insisting(t.Context()), f.ID(sale), sale.Payee, 0))
 				return !answer.AsOf.Stale
 			})
 			if answer.Path.Tally.Refunded != want {

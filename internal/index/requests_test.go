@@ -159,7 +159,7 @@ func TestAWatchedRequestEndsWithOneWebhook(t *testing.T) {
 		f.node.Finalize(attempt(early))
 		s.catchUp()
 		for _, request := range []chain.Request{early, late, late, revoked} {
-			if err := s.client(token).WatchRequest(t.Context(), request); err != nil {
+			if err := s.client(token).WatchRequest(insisting(t.Context()), request); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -169,7 +169,7 @@ func TestAWatchedRequestEndsWithOneWebhook(t *testing.T) {
 			var got []string
 			for _, message := range shop.messages() {
 				if end := message.Request; end != nil {
-					status := must(s.client(token).RequestStatus(t.Context(), end.Request, chain.Final))
+					status := must(s.client(token).RequestStatus(insisting(t.Context()), end.Request, chain.Final))
 					got = append(got, fmt.Sprint(end.Request.Reference, " ", message.Type, " ", status.State))
 				}
 			}
@@ -204,7 +204,7 @@ func TestACancelledRequestExpiresAtOnceAndIsNeverCalledPaid(t *testing.T) {
 		link := brief
 		link.Since, link.Expiry = f.Slot.Second(), f.Slot.Second()+86_400
 		for _, request := range []chain.Request{brief, link} {
-			if err := s.client(token).WatchRequest(t.Context(), request); err != nil {
+			if err := s.client(token).WatchRequest(insisting(t.Context()), request); err != nil {
 				t.Fatal(err)
 			}
 			cancellation := must(request.Cancellation(brief.Expiry, request.Salt))

@@ -34,7 +34,7 @@ func TestAtTheLevelSealedPaymentsWebhooksAndExpiriesWaitForASeal(t *testing.T) {
 			if len(listed) != payments || listed[0].Level != chain.Sealed || len(hook.await(payments)) != payments {
 				t.Fatalf("want %d sealed payments, and have %+v, with %d webhooks", payments, listed, len(hook.all()))
 			}
-			if got := must(s.client(token).RequestStatus(t.Context(), unpaid, chain.Sealed)).State; got != request {
+			if got := must(s.client(token).RequestStatus(insisting(t.Context()), unpaid, chain.Sealed)).State; got != request {
 				t.Fatalf("the request is %s", got)
 			}
 		}
@@ -43,7 +43,7 @@ func TestAtTheLevelSealedPaymentsWebhooksAndExpiriesWaitForASeal(t *testing.T) {
 		f.Slot = first.Expiry.LastSlot() + 1
 		seal(f.node.Finalize().Header, enough-1)
 		s.catchUp()
-		if got := must(s.client(token).RequestStatus(t.Context(), unpaid, chain.Final)).State; got != api.RequestExpired {
+		if got := must(s.client(token).RequestStatus(insisting(t.Context()), unpaid, chain.Final)).State; got != api.RequestExpired {
 			t.Fatalf("at the level final, the request is %s", got)
 		}
 		expect(1, api.RequestOpen)

@@ -163,7 +163,7 @@ func adoptAtRandom(t *testing.T, f *fixture, seed uint64) {
 	}
 	day, count := f.Slot.Start().UTC(), uint64(0)
 	days := client.Days{From: day.AddDate(0, 0, -1).Format(time.DateOnly), To: day.Format(time.DateOnly)}
-	for _, day := range must(s.client(token).DailyTotals(t.Context(), payee, days)).Days {
+	for _, day := range must(s.client(token).DailyTotals(insisting(t.Context()), payee, days)).Days {
 		count += day.In.Count
 	}
 	if block := get[api.BlockAnswer](s, "/v1/blocks/1").Block; count != uint64(len(want)) || block.Hash != f.node.Tips().Final.Hash {

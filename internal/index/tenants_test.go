@@ -62,7 +62,7 @@ func TestEveryRouteWithAnotherShopsToken(t *testing.T) {
 			c.Scope.Accounts = []chain.Address{f.Address(shop), f.Address(rival)}
 		}).catchUp()
 		newHook := func(account int, bearer string) string {
-			return must(s.client(bearer).CreateWebhook(t.Context(), api.WebhookEndpoint{URL: "http://127.0.0.1:1/hook", Account: f.Address(account)})).ID
+			return must(s.client(bearer).CreateWebhook(insisting(t.Context()), api.WebhookEndpoint{URL: "http://127.0.0.1:1/hook", Account: f.Address(account)})).ID
 		}
 		hook, spare, rivalsHook := newHook(shop, "shop"), []string{newHook(shop, "shop"), newHook(shop, token)}, newHook(rival, "rival")
 		request := chain.Request{ChainID: f.Genesis.Network.ID, Payee: f.Address(shop), Amount: 777_123, Reference: "a secret order", Expiry: f.Purchase(0, 1, 1).Expiry, Salt: chain.Salt{1}}
@@ -207,7 +207,7 @@ func TestWebhooksPauseWhileTheirTokenIsWithdrawn(t *testing.T) {
 		s, receivers := f.start(withAccess).catchUp(), map[string]*receiver{}
 		for _, bearer := range []string{token, "kept", "stolen", "narrowed"} {
 			r := f.newReceiver()
-			r.endpoint, receivers[bearer] = must(s.client(bearer).CreateWebhook(t.Context(), api.WebhookEndpoint{URL: r.url, Account: account[0]})), r
+			r.endpoint, receivers[bearer] = must(s.client(bearer).CreateWebhook(insisting(t.Context()), api.WebhookEndpoint{URL: r.url, Account: account[0]})), r
 		}
 		writeAccess(t, file, holders[0], access.Entry{Name: "narrowed", Accounts: []chain.Address{f.Address(2)}})
 		time.Sleep(2 * time.Second)
@@ -219,7 +219,7 @@ func TestWebhooksPauseWhileTheirTokenIsWithdrawn(t *testing.T) {
 			_ = s.stop()
 			s = f.start(withAccess).catchUp()
 		}
-		listed := must(s.client("kept").Webhooks(t.Context()))
+		listed := must(s.client("kept").Webhooks(insisting(t.Context())))
 		for bearer, r := range receivers {
 			paused := slices.ContainsFunc(listed, func(e api.WebhookEndpoint) bool { return e.ID == r.endpoint.ID && e.Paused })
 			if want := bearer == "stolen" || bearer == "narrowed"; paused != want || want && len(r.all()) > 0 {

@@ -136,7 +136,7 @@ func (s *service) addEndpoint(r *receiver, account chain.Address, level chain.Le
 	defer r.mu.Unlock()
 	var failure *api.IndexError
 	body := fmt.Sprintf(`{"url": %q, "account": "%v", "level": "%v"}`, r.url, account, level)
-	if r.endpoint, failure = call[api.WebhookEndpoint](s, http.MethodPost, "/v1/webhooks", body, token); failure != nil {
+	if r.endpoint, failure = callIn[api.WebhookEndpoint](insisting(s.f.t.Context()), s, http.MethodPost, "/v1/webhooks", body, token); failure != nil {
 		s.f.t.Fatal(failure)
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"math/rand/v2"
 	"net/http"
 	"os"
 	"os/exec"
@@ -19,6 +18,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/client"
+	"kestrel/internal/lab/chance"
 	accounts "kestrel/internal/lab/devnet"
 	"kestrel/internal/lab/indexbench"
 	"kestrel/internal/lab/pgtest"
@@ -237,6 +237,7 @@ func TestIndexAddsUpAfterRevocationsAndKills(t *testing.T) {
 			eager, careful := x.addStockReceiver(shop, chain.Provisional), x.addStockReceiver(shop, chain.Locked)
 			after := x.headOf(d.Validators[0])
 
+			dice := chance.For(t)
 			for round := 0; round < 3 || eager.record(x).revocations() == 0; round++ {
 				x.restart(d.Validators[0])
 				x.awaitCurrent()
@@ -244,8 +245,8 @@ func TestIndexAddsUpAfterRevocationsAndKills(t *testing.T) {
 					t.Fatal(err)
 				}
 				for range 3 {
-					time.Sleep(rand.N(800 * time.Millisecond)) // so that kills fall at any point of the work
-					x.restart(d.Validators[rand.N(len(d.Validators))])
+					time.Sleep(time.Duration(dice.IntN(800)) * time.Millisecond) // so that kills fall at any point of the work
+					x.restart(d.Validators[dice.IntN(len(d.Validators))])
 				}
 			}
 			x.restart(d.Validators...)

@@ -13,6 +13,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/lab/realclock"
 )
 
 // archiveRefusing is a validator with four final blocks, which answers the first request for the second with an error.
@@ -49,6 +50,7 @@ func archiveRefusing(t *testing.T, code api.Code) Endpoint {
 }
 
 func TestACopyOfTheChainGoesOnPastBlocksThatTheValidatorLacks(t *testing.T) {
+	realclock.Need()
 	network := chaintest.NewNetwork(1, 1, 0).Genesis.Network
 	for code, want := range map[api.Code][]uint64{api.CodePruned: {1, 3, 4}, api.CodeRateLimited: {1, 2, 3, 4}, api.CodeInternal: {1}} {
 		blocks, err := SaveChain(t.Context(), io.Discard, network, nil, archiveRefusing(t, code))

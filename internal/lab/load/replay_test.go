@@ -16,6 +16,7 @@ import (
 
 	"kestrel/chain"
 	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/lab/realclock"
 	"kestrel/internal/node/heap"
 	"kestrel/internal/node/parallel"
 	"kestrel/internal/protocol/lane"
@@ -89,6 +90,7 @@ func profileAfter(t testing.TB, delay time.Duration, path string) (stop func()) 
 }
 
 func TestAReplayExecutesEveryRecordedPaymentAndKeepsTheirPace(t *testing.T) {
+	realclock.Need()
 	recording := record(t, 2000, 1500*time.Millisecond, 5000, true).load(t)
 	began := time.Now()
 	r := recording.play(t, nil, true, true)

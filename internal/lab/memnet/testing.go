@@ -5,15 +5,18 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"runtime/debug"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"kestrel/internal/lab/chance"
 )
 
 // Test is synctest.Test for a test of nodes, which it runs in parallel with others.
 //
-// The virtual clock starts at the real time, and not in 2000. The client's uptime is then not
-// negative, and a test begins at any point of a slot, as it would on the real clock.
+// The virtual clock starts just after the real time, and not in 2000, so the client's uptime is not negative.
+// The point of a slot at which it starts is drawn by package chance. A panic in the test's goroutine fails only that test.
 // When the test has cleaned up, the clock runs on until timeouts have ended what was left.
 // A goroutine that is still there then has leaked, and fails the test.
 func Test(t *testing.T, test func(t *testing.T)) {
@@ -22,10 +25,11 @@ func Test(t *testing.T, test func(t *testing.T)) {
 		t.Skip("it needs the virtual clock, so it runs without " + RealClock)
 	}
 	t.Parallel()
-	now := time.Now().Round(0)
+	now := time.Now().Truncate(time.Second).Add(time.Second + time.Duration(chance.For(t).Int64N(int64(time.Second))))
 	synctest.Test(t, func(t *testing.T) {
 		time.Sleep(time.Until(now))
 		t.Cleanup(func() { time.Sleep(2 * time.Minute) })
+		defer FailOnPanic(t)
 		test(t)
 	})
 }
@@ -49,7 +53,15 @@ func TestOnEitherClock(t *testing.T, test func(*testing.T, *Net)) {
 		return
 	}
 	t.Parallel()
+	defer FailOnPanic(t)
 	test(t, nil)
+}
+
+// FailOnPanic, if a test defers it, fails that test where a panic would end the package's other tests too.
+func FailOnPanic(t *testing.T) {
+	if cause := recover(); cause != nil {
+		t.Errorf("panic: %v\n%s", cause, debug.Stack())
+	}
 }
 
 // Listener listens on a new port.

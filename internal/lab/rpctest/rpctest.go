@@ -14,6 +14,7 @@ import (
 	"kestrel/chain"
 	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/lab/ports"
+	"kestrel/internal/lab/realclock"
 	"kestrel/internal/node/rpc"
 	"kestrel/internal/node/slicefeed"
 	"kestrel/internal/state/replica"
@@ -88,6 +89,7 @@ func StartOn(on transport.Net, nodes int, limits rpc.Limits) *Cluster {
 func StartIn(protocol chain.Protocol, on transport.Net, nodes int, limits rpc.Limits) *Cluster {
 	c := &Cluster{net: on, listen: func() (net.Listener, error) { return on.Listen("127.0.0.1:0") }, release: func() {}}
 	if on == nil {
+		realclock.Need()
 		claims := ports.From(0)
 		c.net, c.listen, c.release = transport.OS{}, claims.Listen, claims.Release
 	}

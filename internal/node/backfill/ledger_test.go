@@ -9,11 +9,13 @@ import (
 
 	"kestrel/chain"
 	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/lab/realclock"
 	"kestrel/internal/state/replica"
 	"kestrel/internal/transport/socket"
 )
 
 func TestOnlyATrueLedgerFromBeforeTheBlockIsFetched(t *testing.T) {
+	realclock.Need()
 	const opened = 70_000 // Their addresses take several answers.
 	network := chaintest.NewNetwork(3, 2, 1000)
 	node := network.NewNode(replica.Options{CheckpointEvery: 10, CheckpointPhase: 7})

@@ -19,6 +19,7 @@ import (
 	"kestrel/client"
 	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/lab/disktest"
+	"kestrel/internal/lab/realclock"
 	"kestrel/internal/node/daemon"
 	"kestrel/internal/node/relay"
 	"kestrel/internal/node/rpc"
@@ -57,6 +58,7 @@ func TestMain(m *testing.M) {
 
 // This is on real sockets, because only the operating system's network resolves names.
 func TestAnUpstreamsNameCannotLeadQuestionsOutsideTheTrustedNetworks(t *testing.T) {
+	realclock.Need()
 	var reached atomic.Uint32
 	host.Store(1)
 	network, log := chaintest.NewNetwork(3, 2, 1000), slog.New(slog.DiscardHandler)

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"kestrel/internal/lab/memnet"
+	"kestrel/internal/lab/realclock"
 	"kestrel/internal/state/replica"
 )
 
@@ -18,6 +19,7 @@ var elsewhere = Networks{netip.MustParsePrefix("192.0.2.0/24")}
 
 // This is on real sockets, because only the operating system's network resolves names.
 func TestANodeDialsOnlyItsSeedsAndTheTrustedNetworks(t *testing.T) {
+	realclock.Need()
 	r := newRig(t, replica.Options{})
 	var requests atomic.Int32
 	victim, _ := r.serve(httptest.NewUnstartedServer(nil), http.HandlerFunc(func(http.ResponseWriter, *http.Request) { requests.Add(1) }))

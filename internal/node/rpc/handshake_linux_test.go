@@ -7,10 +7,12 @@ import (
 	"runtime"
 	"testing"
 
+	"kestrel/internal/lab/realclock"
 	"kestrel/internal/limit"
 )
 
 func TestNoKeyIsExchangedWithAClientThatHasGone(t *testing.T) {
+	realclock.Need()
 	plain, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)

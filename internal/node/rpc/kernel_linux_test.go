@@ -7,10 +7,12 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"kestrel/internal/lab/realclock"
 	"kestrel/internal/transport/socket"
 )
 
 func TestAConnectionWhoseClientHasVanishedEndsAfterTheWritePatience(t *testing.T) {
+	realclock.Need()
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -35,6 +37,7 @@ func TestAConnectionWhoseClientHasVanishedEndsAfterTheWritePatience(t *testing.T
 }
 
 func TestUnreadBytesAreCountedBeneathTLS(t *testing.T) {
+	realclock.Need()
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)

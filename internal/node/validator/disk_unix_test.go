@@ -10,11 +10,14 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"kestrel/internal/lab/realclock"
 )
 
 // A limit on the size of files binds a whole process, so the disk fails in a child. That leaves
 // goroutines blocked until the process ends, which synctest would not allow, so the clock is real.
 func TestADiskThatTakesNoMoreStopsTheValidatorAndLosesNothing(t *testing.T) {
+	realclock.Need()
 	const childsFolder = "KESTREL_TEST_FOLDER"
 	if dir := os.Getenv(childsFolder); dir != "" {
 		runOutOfDisk(newRealNetwork(t, dir, 1))

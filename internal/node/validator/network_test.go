@@ -19,6 +19,7 @@ import (
 	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/lab/ports"
+	"kestrel/internal/lab/realclock"
 	"kestrel/internal/node/daemon"
 	"kestrel/internal/protocol/recovery"
 	"kestrel/internal/transport"
@@ -69,6 +70,7 @@ func newNetworkIn(t *testing.T, dir string, size int, adjust ...func(v int, conf
 
 // newRealNetwork starts validators on the operating system's own sockets and clocks.
 func newRealNetwork(t *testing.T, dir string, size int) *network {
+	realclock.Need()
 	claims := ports.From(0)
 	t.Cleanup(claims.Release)
 	return startNetwork(t, transport.OS{}, must(claims.Addresses(size)), dir, func(_ int, config *Config) { config.Clock = nil })

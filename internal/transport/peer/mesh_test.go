@@ -18,6 +18,7 @@ import (
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/lab/netem"
 	"kestrel/internal/lab/ports"
+	"kestrel/internal/lab/realclock"
 	"kestrel/internal/transport"
 	"kestrel/internal/transport/datagram"
 	"kestrel/internal/transport/link"
@@ -117,6 +118,7 @@ func TestMessagesArriveWholeAndInOrder(t *testing.T) {
 }
 
 func TestRealSocketsCarryMessagesAndDatagrams(t *testing.T) {
+	realclock.Need()
 	claims := ports.From(0)
 	t.Cleanup(claims.Release)
 	addresses, err := claims.Addresses(2)
