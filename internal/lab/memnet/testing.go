@@ -57,7 +57,7 @@ func TestOnEitherClock(t *testing.T, test func(*testing.T, *Net)) {
 	test(t, nil)
 }
 
-// FailOnPanic, if a test defers it, fails that test where a panic would end the package's other tests too.
+// FailOnPanic is for a test to defer. It fails that test, where a panic would end the package's other tests too.
 func FailOnPanic(t *testing.T) {
 	if cause := recover(); cause != nil {
 		t.Errorf("panic: %v\n%s", cause, debug.Stack())
