@@ -155,6 +155,10 @@ func (l PartList) MarshalJSON() ([]byte, error) { return json.Marshal(l.List()) 
 
 // UnmarshalJSON implements json.Unmarshaler.
 func (l *PartList) UnmarshalJSON(text []byte) error {
+	var first [MaxParts + 1]json.RawMessage // An array takes no more than it has room for.
+	if err := json.Unmarshal(text, &first); err == nil && first[MaxParts] != nil {
+		return fmt.Errorf("a payment can have at most %d parts beside its payee's", MaxParts)
+	}
 	var parts []Part
 	err := json.Unmarshal(text, &parts)
 	*l = ListParts(parts...)

@@ -22,12 +22,21 @@ func (c *call) absence(p *api.AbsenceParams) *api.Error {
 	if err != nil {
 		return api.Errorf(api.CodeInvalidParams, "params: %v", err)
 	}
+	if c.server.Sliced != nil {
+		return c.askParent(upwardCall{params: p, afterEnd: p.AfterEnd})
+	}
 	kept, refusal := c.server.kept(p.AfterEnd)
 	if refusal != nil {
 		return refusal
 	}
 	if kept != nil {
-		return c.detach(briefWait, func(context.Context) *api.Error { return c.replyAbsence(kept.ProveAbsence(claim)) })
+		return c.detachProof(func(ctx context.Context) *api.Error {
+			var proven api.Absence
+			return c.replyAbsence(&proven, c.proveInTurn(ctx, func() (err error) {
+				proven, err = kept.ProveAbsence(claim)
+				return err
+			}))
+		})
 	}
 	pending, err := c.server.full.Absences.Prove(claim)
 	if err != nil {
@@ -36,7 +45,7 @@ func (c *call) absence(p *api.AbsenceParams) *api.Error {
 	return replyWhenProven(c, pending, func(proven *api.Absence) *api.AsOf { return &proven.AsOf })
 }
 
-func (c *call) replyAbsence(proven api.Absence, err error) *api.Error {
+func (c *call) replyAbsence(proven *api.Absence, err error) *api.Error {
 	if errors.Is(err, replica.ErrNotFound) { // No node of an ended chain is current, and none would say more.
 		return api.Errorf(api.CodeNotFound, "%v", err)
 	} else if err != nil {

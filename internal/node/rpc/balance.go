@@ -2,7 +2,6 @@ package rpc
 
 import (
 	"cmp"
-	"context"
 	"errors"
 
 	"kestrel/api"
@@ -27,6 +26,10 @@ func (c *call) balance(p *balanceParams) *api.Error {
 	if p.Proof {
 		c.charge(proofCost)
 	}
+	if c.server.Sliced != nil {
+		p.BalanceParams.Account = *p.Account
+		return c.askParent(upwardCall{params: &p.BalanceParams})
+	}
 	return c.notBefore(p.NotBefore, level, func() *api.Error {
 		standing, amount, position := c.server.full.Standing(*p.Account, level)
 		balance := api.Balance{Account: *p.Account, Balance: amount, Held: standing.Held, Flags: standing.Flags, Level: level, AsOf: c.asOf(position)}
@@ -45,26 +48,4 @@ func (c *call) prove(unproven api.Balance) *api.Error {
 		return c.unreadable(err)
 	}
 	return replyWhenProven(c, pending, func(proven *api.Balance) *api.AsOf { return &proven.AsOf })
-}
-
-// A pendingProof is as [replica.PendingProof].
-type pendingProof[Answer any] interface {
-	Result() (answer Answer, done bool, err error)
-}
-
-func replyWhenProven[Answer any](c *call, pending pendingProof[Answer], asOf func(*Answer) *api.AsOf) *api.Error {
-	return c.detach(briefWait, func(ctx context.Context) *api.Error {
-		var proven Answer
-		var err error
-		if !c.await(ctx, func() (done bool) {
-			proven, done, err = pending.Result()
-			return done || err != nil
-		}) {
-			return api.Errorf(api.CodeBehind, "no certified state root reached this node in time")
-		} else if err != nil {
-			return c.unreadable(err)
-		}
-		*asOf(&proven) = c.asOf(asOf(&proven).Position)
-		return c.reply(proven)
-	})
 }

@@ -25,6 +25,9 @@ func (c *call) balances(p *api.BalancesParams) *api.Error {
 		return refusal
 	}
 	c.charge(len(p.Accounts) / api.BalancesPerCall)
+	if c.server.Sliced != nil {
+		return c.askParent(upwardCall{params: p})
+	}
 	return c.notBefore(p.NotBefore, chain.Final, func() *api.Error {
 		owned, position := c.server.full.Owned(p.Accounts)
 		return c.reply(api.Balances{Owned: owned, AsOf: c.asOf(position)})

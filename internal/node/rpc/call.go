@@ -52,6 +52,8 @@ type call struct {
 	paid int
 	// assured is as limit.Class.Take has said. overdrawn says that only its caller's overdraft has let it in.
 	assured, overdrawn bool
+	// flooding says that its connection has asked more than its allowance.
+	flooding bool
 	// answered, if set, runs once the answer has been handed to the connection.
 	answered func()
 	// loggedIn says that it has shown a login with a good signature, so that the ledger decides what it may read.
@@ -202,7 +204,7 @@ func (c *call) admit(m method, known bool, inFlight int64) *api.Error {
 		return api.Errorf(api.CodeEnded, "%s", c.health.Reason)
 	case c.health.ended, m.forensic && c.health.abandoned:
 	case c.health.Fork != 0 && !m.early && !m.forensic:
-		return api.Errorf(api.CodeBehind, "this node is %s", c.health.Reason).After(retryHint)
+		return c.errForked()
 	case c.health.Fork == 0 && !c.health.CaughtUp && !m.early:
 		return api.Errorf(api.CodeBehind, "this node is catching up: %s", c.health.Reason).After(retryHint)
 	}

@@ -13,14 +13,22 @@ func (c *call) end(p *api.EndParams) *api.Error {
 	if (len(p.End) == 0) == (len(p.Genesis) == 0) {
 		return api.Errorf(api.CodeInvalidParams, "params: give either an end or a genesis")
 	}
+	var err error
+	ending, sliced := c.server.Replica.Ending(), c.server.Sliced != nil
 	c.server.verifying.Lock()
-	err := c.server.Replica.Ending().Take(*p)
+	if sliced {
+		*p, err = ending.Verify(*p)
+	} else {
+		err = ending.Take(*p)
+	}
 	c.server.verifying.Unlock()
 	switch {
 	case errors.Is(err, chain.ErrUnauthorized):
 		return api.Errorf(api.CodeActUnauthorized, "%v", err)
 	case err != nil:
 		return api.Errorf(api.CodeActNotAllowed, "%v", err)
+	case sliced: // Only a ledger says who the operators are. The feed brings the end back.
+		return c.askParent(upwardCall{params: p, forensic: true})
 	}
 	c.look()
 	return c.epochs(&api.EpochsParams{After: chain.MaxEpoch, Protocol: chain.LatestProtocol})

@@ -68,6 +68,7 @@ func (c *call) awaitProcessor() (began time.Time) {
 	if gate.allowance.add(float64(questionsPerSend*gate.sends.Swap(0)-1), time.Now()) {
 		return began
 	}
+	c.flooding = true
 	resume := c.stepAside() // or a batch of questions would hold up the source's batches of sends
 	c.server.floods.Wait(c.present)
 	resume()

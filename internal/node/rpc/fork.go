@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"kestrel/api"
 	"kestrel/internal/state/replica"
 )
 
@@ -35,4 +36,8 @@ func (n haltingNode) Health() Health {
 		health.Reason = "a forced restart went on from a later partial block than this node has, which may be on another side of a fork"
 	}
 	return health
+}
+
+func (c *call) errForked() *api.Error {
+	return api.Errorf(api.CodeBehind, "this node is %s", c.health.Reason).After(retryHint)
 }

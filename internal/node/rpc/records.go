@@ -26,6 +26,9 @@ func (c *call) records(p *api.RecordsParams) *api.Error {
 		c.charge(proofCost)
 	}
 	c.charge(len(p.Keys) / keysPerCall)
+	if c.server.Sliced != nil {
+		return c.askParent(upwardCall{params: p})
+	}
 	return c.notBefore(p.NotBefore, level, func() *api.Error {
 		records, position := c.server.full.Records(p.Keys, level)
 		records = slices.DeleteFunc(records, func(r chain.Record) bool {

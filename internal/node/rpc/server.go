@@ -52,7 +52,7 @@ type server struct {
 	detached limit.Semaphore
 	running  tasks
 	// These are the node's side of a share.
-	largeRequests, spareRequests, blocks, paths, bodies limit.Semaphore
+	largeRequests, spareRequests, blocks, proofs, paths, bodies limit.Semaphore
 	// verifying is held to read and verify an end or a handover. Anyone may send those, and must not get every core for it.
 	verifying sync.Mutex
 }
@@ -105,7 +105,7 @@ func newServer(ctx context.Context, c Config) *server {
 	}
 	s := &server{Config: c, Replica: held, full: c.Replica, stopping: ctx, network: c.Genesis.Network, detached: make(limit.Semaphore, mostDetached)}
 	s.largeRequests, s.spareRequests, s.blocks = make(limit.Semaphore, mostLargeRequests), make(limit.Semaphore, spareLargeRequests), limit.PerProcessors(2)
-	s.paths, s.bodies = make(limit.Semaphore, mostPaths), make(limit.Semaphore, mostBodies)
+	s.proofs, s.paths, s.bodies = limit.PerProcessors(2), make(limit.Semaphore, mostPaths), make(limit.Semaphore, mostBodies)
 	s.sends.Now, s.sends.Final = s.slot, func() chain.Slot { return s.Replica.Tip(chain.Final).Slot }
 	s.floods = newFloodShare(c.Role)
 	s.sealWaits.arrived = make(chan struct{}, 1)

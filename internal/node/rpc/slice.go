@@ -24,7 +24,7 @@ func (c *call) slice(p *api.SliceParams) *api.Error {
 	if held := c.server.Sliced; held != nil && !held.Slices.Covers(homeAskedFor(p)) {
 		return c.unreadable(replica.ErrOutside)
 	} else if held != nil && p.Roster { // Its proof rests on all other homes.
-		return passUp(c, p)
+		return c.askParent(upwardCall{params: p, forensic: true})
 	}
 	return c.notBefore(p.Seq, chain.Provisional, func() *api.Error { return c.cutInTurn(p) })
 }

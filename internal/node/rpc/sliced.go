@@ -6,7 +6,6 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
-	"kestrel/internal/node/eth"
 	"kestrel/internal/node/stream"
 	"kestrel/internal/state/replica"
 )
@@ -22,14 +21,9 @@ type Parents interface {
 	Keys(account chain.Address) (chain.View, *api.Error)
 }
 
-// slicedMethods replaces the methods that need a ledger. Their costs and conditions stay.
+// slicedMethods replaces the methods that need a ledger throughout. Their costs and conditions stay.
 var slicedMethods = map[string]func(*call) *api.Error{
 	api.MethodSend:       named((*call).sendUp),
-	api.MethodAbsence:    named(passUp[api.AbsenceParams]),
-	api.MethodRecords:    named(passUp[api.RecordsParams]),
-	api.MethodBalance:    named((*call).balanceFromParent),
-	api.MethodBalances:   named(passUp[api.BalancesParams]),
-	api.MethodEnd:        named(passUp[api.EndParams]),
 	api.MethodGovernance: (*call).needsFullNode,
 	api.MethodAct:        (*call).needsFullNode,
 	api.MethodEvidence:   (*call).needsFullNode,
@@ -51,67 +45,6 @@ func (s *server) method(name string) (m method, known bool) {
 
 func (c *call) needsFullNode() *api.Error {
 	return api.Errorf(api.CodePruned, "this node follows only some accounts: ask a full node for %s", c.Method)
-}
-
-func passUp[P any](c *call, params *P) *api.Error { return c.askParent(0, params) }
-
-// askParent answers with what a parent says, which may first wait for so long.
-func (c *call) askParent(wait time.Duration, params any) *api.Error {
-	return c.askParentAnd(wait, params, func(refusal *api.Error) *api.Error { return refusal })
-}
-
-// askParentAnd also tells heard of the parent's refusal, or of nil, and answers with the refusal that it returns.
-func (c *call) askParentAnd(wait time.Duration, params any, heard func(*api.Error) *api.Error) *api.Error {
-	c.charge(detachCost)
-	return c.detach(wait+defaultWait, func(ctx context.Context) *api.Error {
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		defer context.AfterFunc(c.present, cancel)()
-		result, refusal := c.server.Parents.Ask(ctx, params)
-		refusal = heard(refusal)
-		if c.look(); refusal == nil {
-			return c.reply(result)
-		} else if !c.viewer.seesAll {
-			return eth.WithoutBalance(refusal)
-		}
-		return refusal
-	})
-}
-
-func (c *call) balanceFromParent(p *balanceParams) *api.Error {
-	if p.Account == nil {
-		return api.Errorf(api.CodeInvalidParams, "params/account: missing")
-	}
-	p.BalanceParams.Account = *p.Account
-	return c.askParent(0, &p.BalanceParams)
-}
-
-func (c *call) sendUp(p *api.SendParams) *api.Error {
-	payment, refusal := c.server.decodePayment(p.Payment)
-	if refusal != nil {
-		return refusal
-	}
-	if payment.Act != nil { // The parent would tell this node's token what it keeps from the caller.
-		return refuse(c.needsFullNode())
-	}
-	var told *api.Error
-	up, reply := *p, c.server.remember(payment, func(_ api.Acceptance, refusal *api.Error) { told = refusal })
-	heard := func(refusal *api.Error) *api.Error {
-		var taken api.Acceptance
-		if refusal == nil { // An answer after a wait need not say for how long the send can execute.
-			taken.LastSlot = payment.Expiry.LastSlot()
-		}
-		reply(taken, refusal)
-		return told
-	}
-	up.Payment = payment.Append(nil) // The connection's buffer is reused.
-	if refusal = c.refuseUnstatedSender(); refusal == nil {
-		refusal = c.askParentAnd((&question{timeoutMS: p.TimeoutMS}).timeout(), &up, heard)
-	}
-	if refusal != nil {
-		return heard(refuse(refusal))
-	}
-	return nil
 }
 
 // checkReader returns why a key may not read an account. A sliced node refuses in one way for every reason, so that a stranger cannot tell its members by that.
@@ -154,7 +87,7 @@ func (s *server) lacksRequest(r *chain.Request) bool {
 func (r *requestCall) passUp() *api.Error {
 	params, left := *r.params, max(time.Until(r.deadline), time.Millisecond)
 	params.TimeoutMS = int(left.Milliseconds())
-	return r.askParent(left, &params)
+	return r.askParent(upwardCall{params: &params, wait: left, afterEnd: params.AfterEnd})
 }
 
 // coverage returns nil on a full node. On a sliced one it returns the check that a partial block has all the receipts which a subscription wants.

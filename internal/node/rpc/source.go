@@ -39,7 +39,7 @@ type source struct {
 	// backlogs is its share of the node's budget for unread answers.
 	backlogs socket.Budget
 	// These bound what it does at once. serving is for batches and large messages.
-	serving, largeRequests, spareRequest, blocks, paths, bodies limit.Semaphore
+	serving, largeRequests, spareRequest, blocks, proofs, paths, bodies limit.Semaphore
 	// These are its parts of the node's places for calls that have a goroutine.
 	detached, ethereumCalls heldPermits
 	// turns is for its connections, while they are a crowd.
@@ -71,7 +71,7 @@ func newSource(l sourceLimits, backlogs *socket.Budget) *source {
 		backlogs: socket.Budget{Whole: backlogs},
 		limits:   l, questions: limit.NewClass(calls), sends: limit.NewClass(calls), overdrafts: limit.NewOverdrafts(l.rate),
 		waste: limit.NewBucket(max(l.rate, leastWaste)), kibibytes: limit.NewBucket(max(l.rate, leastKibibytes)),
-		turns: limit.NewTurns(fewConnections), serving: limit.PerProcessors(2), blocks: limit.PerProcessors(2),
+		turns: limit.NewTurns(fewConnections), serving: limit.PerProcessors(2), blocks: limit.PerProcessors(2), proofs: limit.PerProcessors(4),
 		largeRequests: make(limit.Semaphore, mostLargeRequestsOfOne), spareRequest: make(limit.Semaphore, 1),
 		paths: make(limit.Semaphore, mostPathsOfOne), bodies: make(limit.Semaphore, mostBodiesOfOne),
 		badSignatures: limit.NewOffences(l.badSignatures), catchUp: stream.NewShare(),

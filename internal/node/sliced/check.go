@@ -67,18 +67,24 @@ func (q *question) ask(ctx context.Context, params any) (any, error) {
 		return q.balances(ctx, *p)
 	case *api.SliceParams: // The answer is nothing but a proof, which its reader checks.
 		var answer api.Slice
-		return &answer, q.dated(ctx, api.MethodSlice, p, &answer, &answer.AsOf)
-	case *api.EndParams: // Only a ledger says who the operators are. The feed brings the end back.
+		if err := q.call(ctx, api.MethodSlice, p, &answer); err != nil {
+			return nil, err
+		}
+		return &answer, q.date(ctx, &answer.AsOf)
+	case *api.EndParams:
 		var answer api.Epochs
 		return &answer, q.call(ctx, api.MethodEnd, p, &answer)
 	}
 	panic(fmt.Sprintf("sliced: no question takes %T", params))
 }
 
-// dated makes a call, and dates its answer.
+// dated makes a call, and dates its answer. Once the chain has a successor, only an answer as of its base says what has been kept.
 func (q *question) dated(ctx context.Context, method string, params, result any, asOf *api.AsOf) error {
 	if err := q.call(ctx, method, params, result); err != nil {
 		return err
+	}
+	if base := q.chain.Ending().Base(); base != nil && asOf.Position != base.Position() {
+		return api.Errorf(api.CodeBehind, "this node's parent does not know of the chain's successor")
 	}
 	return q.date(ctx, asOf)
 }
@@ -198,7 +204,7 @@ func (q *question) request(ctx context.Context, p api.RequestParams) (*api.Payme
 		_, err = q.absence(ctx, &api.AbsenceParams{Request: &p.Request, AfterEnd: p.AfterEnd})
 		err = unprovenNo(err)
 	case answer.State == api.StateCancelled:
-		err = q.checkCancellation(ctx, &p.Request, answer.ID)
+		err = q.checkCancellation(ctx, &p, answer.ID)
 	}
 	if err == nil {
 		err = q.checkState(ctx, &answer, p.Proof)
@@ -209,13 +215,13 @@ func (q *question) request(ctx context.Context, p api.RequestParams) (*api.Payme
 	return &answer, err
 }
 
-func (q *question) checkCancellation(ctx context.Context, request *chain.Request, id chain.ID) error {
-	answer, err := q.payment(ctx, api.PaymentParams{ID: id})
+func (q *question) checkCancellation(ctx context.Context, p *api.RequestParams, id chain.ID) error {
+	answer, err := q.payment(ctx, api.PaymentParams{ID: id, AfterEnd: p.AfterEnd})
 	if err != nil {
 		return err
 	}
 	if answer.State.Level() >= chain.Locked && answer.Receipt.Outcome == chain.Paid {
-		if cancelled, ok := answer.Receipt.Cancels(); ok && cancelled.CancelKey() == request.CancelKey() {
+		if cancelled, ok := answer.Receipt.Cancels(); ok && cancelled.CancelKey() == p.Request.CancelKey() {
 			return nil
 		}
 	}
@@ -259,8 +265,30 @@ func (q *question) checkReceipt(ctx context.Context, answer *api.Payment) error 
 		receipt.Seq != h.Seq || receipt.Block != h.Block || receipt.Part != h.Part || receipt.Time != api.TimeOf(h.Slot) {
 		return lief("the receipt's level or place is not the proven one")
 	}
-	if level == chain.Provisional { // A signed header may long have been revoked.
+	return q.checkBranch(ctx, h, level, answer.AsOf.Seq)
+}
+
+// checkBranch fails unless a proven header lies on the node's own chain, up to the seq of the answer.
+// A signed one may long have been revoked, and a certified one may be on another side of a fork, or lost with the chain's end.
+func (q *question) checkBranch(ctx context.Context, h *chain.Header, level chain.Level, upTo uint64) error {
+	elsewhere, base := api.Errorf(api.CodeBehind, "this node's parent shows a receipt in a partial block %d that is not on this node's chain", h.Seq), q.chain.Ending().Base()
+	switch own, known := q.chain.Forks().LockedAt(h.Seq); {
+	case h.Seq > upTo, known && own != h.Hash:
+		return elsewhere
+	case known:
+		return nil
+	case level == chain.Provisional, h.Seq >= q.chain.Tips().Oldest:
 		return q.await(ctx, h.Position())
+	case base == nil: // It is before the node's history, and nothing says that there is another side.
+		return nil
+	}
+	switch path, err := q.kept(ctx, h.Seq, base); {
+	case err != nil:
+		return err
+	case path == nil:
+		return api.Errorf(api.CodePruned, "this node cannot tell whether the successor has kept partial block %d", h.Seq)
+	case path.Hash != h.Hash:
+		return elsewhere
 	}
 	return nil
 }
@@ -269,6 +297,9 @@ func (q *question) absence(ctx context.Context, p *api.AbsenceParams) (*api.Abse
 	var answer api.Absence
 	if err := q.dated(ctx, api.MethodAbsence, p, &answer, &answer.AsOf); err != nil {
 		return nil, err
+	}
+	if q.chain.Ending().Base() != nil && len(answer.Proof.Anchor.Headers) > 0 {
+		return nil, lief("the proof of absence does not rest on the successor")
 	}
 	if network := q.chain.Network(); p.Request != nil {
 		return &answer, judgeProof(answer.Proof.VerifyRequest(network, *p.Request))

@@ -115,10 +115,14 @@ func (n *node) takeFeed(ctx context.Context, p *parent) error {
 	return err
 }
 
-// ping closes the connection when the context ends, or the parent has fallen silent.
+// ping closes the connection when the context ends, or the parent has fallen silent. It also shows the parent what has halted the node.
 func (f *feed) ping(ctx context.Context, conn *slicefeed.Conn) {
 	defer conn.Close()
-	for began := time.Now(); time.Since(began) < deadAfter || f.parent.heard.Within(deadAfter) || conn.Arriving(deadAfter); {
+	for began, told := time.Now(), false; time.Since(began) < deadAfter || f.parent.heard.Within(deadAfter) || conn.Arriving(deadAfter); {
+		if !told && f.halted() {
+			told = true
+			conn.TellFork(fork.Announce(f.chain.Chain))
+		}
 		if conn.Ping(f.now()); !wait.For(ctx, pingInterval) {
 			return
 		}
@@ -149,9 +153,9 @@ func (f *feed) take(ctx context.Context, message any) error {
 		if err != nil {
 			return err
 		}
-		return f.write(func() error { return f.chooser.Frame(frame) })
+		return f.extend(func() error { return f.chooser.Frame(frame) })
 	case *chain.Certificate:
-		return f.write(func() error { return f.chooser.Certificate(m) })
+		return f.extend(func() error { return f.chooser.Certificate(m) })
 	case *slicefeed.Status:
 		return f.write(func() error { return f.hear(m) })
 	case *slicefeed.Start:
@@ -161,6 +165,9 @@ func (f *feed) take(ctx context.Context, message any) error {
 	case *slicefeed.Epochs:
 		return f.chain.Epochs.LearnBegun(m.Proofs, m.Beginning)
 	case *slicefeed.Seal:
+		if f.halted() {
+			return nil
+		}
 		if err := f.chain.Seals().Handovers.Take(m.Handovers...); err != nil {
 			return err
 		}
@@ -224,7 +231,7 @@ func (f *feed) start(ctx context.Context, s *slicefeed.Start) error {
 			return refusal
 		}
 	}
-	return f.write(func() error {
+	return f.extend(func() error {
 		if err := f.writer.TakeSuccession(s.Succession); err != nil {
 			return err
 		}

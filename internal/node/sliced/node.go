@@ -131,6 +131,19 @@ func (n *node) write(change func() error) error {
 	return err
 }
 
+// halted reports whether the node holds evidence of a fork, and no successor has chosen a side.
+func (n *node) halted() bool { return n.chain.Forks().Open() != nil && n.chain.Ending().Base() == nil }
+
+// extend is write for a change that clients would be told of. A node that has halted drops it.
+func (n *node) extend(change func() error) error {
+	return n.write(func() error {
+		if n.halted() {
+			return nil
+		}
+		return change()
+	})
+}
+
 func (n *node) progress() tree.Progress {
 	return tree.ProgressOf(&n.writer.Head().Header, &n.writer.Locked().Header, &n.writer.Final().Header)
 }

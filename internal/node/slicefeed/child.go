@@ -69,18 +69,23 @@ func (c *child) greet() (err error) {
 	return nil
 }
 
-// readPings returns when the child has gone, or has sent anything else. Only the latest ping is answered.
+// readPings returns when the child has gone, or has sent anything but pings and one piece of true evidence. Only the latest ping is answered.
 func (c *child) readPings(ctx context.Context) {
-	for valid := true; valid && wait.For(ctx, pingSpacing); {
+	for heardFork := false; wait.For(ctx, pingSpacing); {
 		var clock time.Duration
-		err := c.socket.Read(func(data []byte, _ bool) {
-			d := chain.NewDecoder(data)
-			d.Require(d.Uint8() == kindPing, "no ping")
-			clock = readTime(d)
-			valid = d.Finish() == nil
-		})
-		if err != nil {
+		var evidence *fork.Message
+		var malformed error
+		if err := c.socket.Read(func(data []byte, _ bool) { clock, evidence, malformed = decodeUpward(data) }); err != nil || malformed != nil {
 			return
+		}
+		if evidence != nil {
+			if heardFork {
+				return
+			} else if _, err := fork.Receive(c.Replica, evidence); err != nil {
+				return
+			}
+			heardFork = true
+			continue
 		}
 		select {
 		case <-c.pinged:

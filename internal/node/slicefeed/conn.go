@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"kestrel/api"
+	"kestrel/internal/protocol/fork"
 	"kestrel/internal/state/slicing"
 	"kestrel/internal/transport/socket"
 )
@@ -85,6 +86,11 @@ func (c *Conn) Ping(clock time.Duration) {
 	if !c.socket.Full() {
 		c.socket.SendBinary(nil, appendTime([]byte{kindPing}, clock))
 	}
+}
+
+// TellFork shows the parent the evidence that has halted the child, once on a connection. It never waits.
+func (c *Conn) TellFork(evidence *fork.Message) {
+	c.socket.SendBinary(nil, evidence.Append([]byte{kindFork}))
 }
 
 // Close ends the feed, and any call of Next.

@@ -8,6 +8,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/protocol/fork"
 	"kestrel/internal/state/replica"
 	"kestrel/internal/state/slicing"
 )
@@ -27,11 +28,15 @@ func FuzzMessages(f *testing.F) {
 	f.Add((&Epochs{Proofs: node.Network().ProofsAfter(0)}).encode())
 	f.Add((&Seal{Seal: *node.Attest(chain.Attestation{Stage: chain.StageSeal, Header: header}, 3)}).encode())
 	f.Add(encodeRefusal(api.Errorf(api.CodeBehind, "not yet")))
+	f.Add(fork.Announce(node.Chain).Append([]byte{kindFork}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if request, err := chain.Decode[Request](data); err == nil {
 			if again, err := chain.Decode[Request](request.encode()); err != nil || !reflect.DeepEqual(again, request) {
 				t.Fatalf("a request changes when it is sent again: %v", err)
 			}
+		}
+		if clock, evidence, err := decodeUpward(data); err == nil && clock != 0 && evidence != nil {
+			t.Fatal("one message is both a ping and evidence")
 		}
 		message, err := decodeDownward(data)
 		if sent, ok := message.(interface{ encode() []byte }); ok && err == nil {

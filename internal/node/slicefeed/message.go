@@ -5,6 +5,7 @@
 package slicefeed
 
 import (
+	"bytes"
 	"encoding/binary"
 	"encoding/json"
 	"time"
@@ -45,7 +46,7 @@ const (
 	kindEpochs
 	kindSeal
 	kindEnd
-	kindFork
+	kindFork // which also goes upwards
 	kindSuccession
 )
 
@@ -232,6 +233,20 @@ func read[T any, P interface {
 	value := new(T)
 	P(value).Read(d)
 	return value
+}
+
+// decodeUpward reads what follows the Request: a ping's clock, or else evidence of a fork. It does not keep data.
+func decodeUpward(data []byte) (clock time.Duration, evidence *fork.Message, _ error) {
+	d := chain.NewDecoder(bytes.Clone(data))
+	switch d.Uint8() {
+	case kindPing:
+		clock = readTime(d)
+	case kindFork:
+		evidence = read[fork.Message](d)
+	default:
+		d.Require(false, "no ping")
+	}
+	return clock, evidence, d.Finish()
 }
 
 // decodeDownward keeps data. It returns nil for a kind that it does not know.

@@ -42,8 +42,9 @@ func newFilter(p *api.SubscribeParams, of *Subscriber) (*filter, *api.Error) {
 		return nil, api.Errorf(api.CodeInvalidParams, "a share's index is below its count")
 	case len(p.Spread) > api.MaxSpread || len(p.Spread) > 0 && p.Share == nil:
 		return nil, api.Errorf(api.CodeInvalidParams, "spread goes with a share, and has at most %d accounts", api.MaxSpread)
-	case p.NoReceipts, p.Accounts != nil && len(p.Accounts) == 0:
+	case p.NoReceipts:
 		p.Accounts = nil
+	case p.Accounts != nil && len(p.Accounts) == 0: // It keeps none.
 	case len(p.Accounts) > 0:
 		p.Accounts = Distinct(p.Accounts)
 		f.accounts = make(map[chain.Address]struct{}, len(p.Accounts))

@@ -134,6 +134,24 @@ func (e *Ending) HasLapsed(act chain.Hash) bool {
 	return saved != nil && e.End() == nil && saved.Proof.Act.Digest() == act
 }
 
+func (e *Ending) read(notice api.EndParams, executed []*chain.Act) (*End, error) {
+	network := e.chain.Network()
+	end, err := parseEnd(notice, ancestors(&network.Genesis)+1)
+	if err != nil {
+		return nil, err
+	}
+	return end, end.verify(network, executed)
+}
+
+// Verify checks a notice as Take does, and returns it without any padding. It keeps nothing.
+func (e *Ending) Verify(notice api.EndParams) (api.EndParams, error) {
+	end, err := e.read(notice, e.chain.Epochs.Succession())
+	if err != nil {
+		return api.EndParams{}, err
+	}
+	return end.Notice, nil
+}
+
 // Take verifies a notice, from anyone, and makes it durable if it is news. Obstacle then stops the node.
 func (e *Ending) Take(notice api.EndParams) error {
 	r := e.chain
@@ -141,10 +159,7 @@ func (e *Ending) Take(notice api.EndParams) error {
 		return nil // Nodes repeat it to each other.
 	}
 	executed := r.Epochs.Succession()
-	end, err := parseEnd(notice, ancestors(&r.Network().Genesis)+1)
-	if err == nil {
-		err = end.verify(r.Network(), executed)
-	}
+	end, err := e.read(notice, executed)
 	if err != nil {
 		return err
 	}
