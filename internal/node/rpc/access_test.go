@@ -29,7 +29,7 @@ type guarded struct {
 }
 
 func startGuarded(t *testing.T, rules rpc.Access, limits rpc.Limits, holders ...access.Entry) *guarded {
-	g := &guarded{fixture: onCluster(t, rpctest.StartOn(memnet.New(), 0, limits)), file: filepath.Join(t.TempDir(), "access.toml")}
+	g := &guarded{fixture: onCluster(t, rpctest.StartIn(chain.LatestProtocol, memnet.New(), 0, limits)), file: filepath.Join(t.TempDir(), "access.toml")}
 	g.list(holders...)
 	var err error
 	rules.List, err = access.Open(g.file, nil)

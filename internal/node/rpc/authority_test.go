@@ -7,13 +7,12 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/lab/memnet"
-	"kestrel/internal/lab/rpctest"
 	"kestrel/internal/node/rpc"
 )
 
 func TestANodeThatTrailsLeavesAKeyToExecution(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
-		f := onCluster(t, rpctest.StartIn(chain.LatestProtocol, memnet.New(), 1, rpc.Limits{})).connected()
+		f := start(t, rpc.Limits{})
 		change, err := f.Purchase(0, 0, 0).WithKeyChange(chain.KeyChange{Action: chain.AuthorizeKey, Key: f.Address(1), Grant: chain.Grant{Rights: chain.MayPay}})
 		must(t, err)
 		signedBy := func(key int) *chain.Payment {

@@ -18,7 +18,6 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/lab/memnet"
-	"kestrel/internal/lab/rpctest"
 	"kestrel/internal/node/rpc"
 )
 
@@ -158,7 +157,7 @@ func TestTheDescriptionListsEveryMethod(t *testing.T) {
 
 func TestANodesAnswersMatchItsDescription(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
-		d := discover(start(t, rpc.Limits{}))
+		d := discover(startIn(t, chain.FirstProtocol))
 		answered := func(method string, params any) []byte {
 			t.Helper()
 			result := d.call(method, params)
@@ -201,7 +200,7 @@ func TestANodesAnswersMatchItsDescription(t *testing.T) {
 		answered(api.MethodEpochs, api.EpochsParams{})
 		answered(api.MethodHandover, api.HandoverParams{Handover: d.node.Handover(2, 1).Append(nil)})
 		answered(api.MethodSeal, api.SealParams{Seq: 1, Testimony: true})
-		latest := discover(onCluster(t, rpctest.StartIn(chain.LatestProtocol, memnet.New(), 1, rpc.Limits{})).connected())
+		latest := discover(start(t, rpc.Limits{}))
 		latest.called = d.called
 		latest.node.Finalize()
 		equal(t, latest.proven(api.MethodAbsence, api.AbsenceParams{ID: latest.ID(chain.Purchase{Expiry: 5})}) != nil, true)

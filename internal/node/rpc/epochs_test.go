@@ -14,7 +14,7 @@ import (
 )
 
 func TestANodeNeverOffersAVacantLane(t *testing.T) {
-	network := chaintest.NewNetwork(3, 2, 1000)
+	network := chaintest.NewNetworkIn(chain.LatestProtocol, 3, 2, 1000)
 	node := network.NewNode(replica.Options{})
 	node.ChangeValidators(chain.Edit{Kind: chain.RemoveValidator, Validator: 0})
 	for nearest, want := range []chain.Validator{1, 1, 2} {
@@ -24,7 +24,7 @@ func TestANodeNeverOffersAVacantLane(t *testing.T) {
 
 func TestAStaleNodeOffersOnlyALockThatItsDiskHas(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
-		cluster := rpctest.StartOn(memnet.New(), 0, rpc.Limits{})
+		cluster := rpctest.StartIn(chain.LatestProtocol, memnet.New(), 0, rpc.Limits{})
 		defer cluster.Close()
 		node := cluster.NewNode(replica.Options{})
 		node.Finalize()
@@ -48,7 +48,7 @@ func TestAStaleNodeOffersOnlyALockThatItsDiskHas(t *testing.T) {
 
 func TestAnAbandonedNodeShowsTheBlocksThatWereUndone(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
-		cluster := rpctest.StartOn(memnet.New(), 0, rpc.Limits{})
+		cluster := rpctest.StartIn(chain.LatestProtocol, memnet.New(), 0, rpc.Limits{})
 		defer cluster.Close()
 		node := cluster.NewNode(replica.Options{})
 		node.Finalize()
@@ -70,7 +70,7 @@ func TestAnAbandonedNodeShowsTheBlocksThatWereUndone(t *testing.T) {
 // A client that does not implement a version would take a restart in it for one that has not begun, and go on believing the removed validators.
 func TestOnlyAClientThatImplementsAVersionIsLedIntoIt(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
-		cluster := rpctest.StartOn(memnet.New(), 0, rpc.Limits{})
+		cluster := rpctest.StartIn(chain.FirstProtocol, memnet.New(), 0, rpc.Limits{})
 		defer cluster.Close()
 		node := cluster.NewNode(replica.Options{})
 		served, config := cluster.Serve(node, rpc.Limits{}), client.Config{DialContext: cluster.DialContext}

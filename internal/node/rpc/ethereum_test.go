@@ -57,7 +57,7 @@ func TestNewHeadsEndsRatherThanSkipWhatASnapshotLeftOut(t *testing.T) {
 
 func TestNewHeadsWaitsForARestartToBegin(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
-		f := start(t, rpc.Limits{})
+		f := startIn(t, chain.FirstProtocol)
 		f.node.Finalize()
 		watcher, heard := f.rawSocket(), make(chan string, 10)
 		go func() {

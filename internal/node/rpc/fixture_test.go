@@ -30,12 +30,12 @@ type fixture struct {
 }
 
 func start(t *testing.T, limits rpc.Limits) *fixture {
-	return onCluster(t, rpctest.StartOn(memnet.New(), 1, limits)).connected()
+	return onCluster(t, rpctest.StartIn(chain.LatestProtocol, memnet.New(), 1, limits)).connected()
 }
 
 // startOnLoopback is for what cannot run under synctest: benchmarks, fuzzing, and a test that must be alone in its process.
 func startOnLoopback(t testing.TB, limits rpc.Limits) *fixture {
-	return onCluster(t, rpctest.Start(1, limits)).connected()
+	return onCluster(t, rpctest.StartIn(chain.LatestProtocol, nil, 1, limits)).connected()
 }
 
 func onCluster(t testing.TB, cluster *rpctest.Cluster) *fixture {

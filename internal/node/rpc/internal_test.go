@@ -79,7 +79,7 @@ func (currentNode) Health() Health { return Health{CaughtUp: true} }
 // The test seats the call itself, so that the room reads its feed only when the receipt's branch has come and gone.
 func TestAWaitHearsOfARevocationOfWhatTheRoomsFeedNeverShowed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		network := chaintest.NewNetwork(4, 2, 1000)
+		network := chaintest.NewNetworkIn(chain.LatestProtocol, 4, 2, 1000)
 		node, purchase := network.NewNode(replica.Options{}), network.Purchase(0, 1, 1)
 		s := newServer(t.Context(), Config{Genesis: network.Genesis, Replica: node.Reader, Node: currentNode{}})
 		node.Propose()
@@ -106,7 +106,7 @@ func TestAWaitHearsOfARevocationOfWhatTheRoomsFeedNeverShowed(t *testing.T) {
 
 func TestOneConnectionsWaitsDoNotHoldUpAnothers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		network := chaintest.NewNetwork(4, 2, 1000)
+		network := chaintest.NewNetworkIn(chain.LatestProtocol, 4, 2, 1000)
 		node, purchase := network.NewNode(replica.Options{}), network.Purchase(0, 1, 1)
 		s := newServer(t.Context(), Config{Genesis: network.Genesis, Replica: node.Reader, Node: currentNode{}})
 		params := api.PaymentParams{ID: network.ID(purchase), Wait: chain.Final, Proof: true}
@@ -135,7 +135,7 @@ func TestOneConnectionsWaitsDoNotHoldUpAnothers(t *testing.T) {
 
 func TestABatchThatWaitsForABlockHoldsUpNoOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		network := chaintest.NewNetwork(4, 2, 1000)
+		network := chaintest.NewNetworkIn(chain.LatestProtocol, 4, 2, 1000)
 		s := newServer(t.Context(), Config{Genesis: network.Genesis, Replica: network.NewNode(replica.Options{}).Reader, Node: currentNode{}})
 		source := s.connections.sourceOf(&net.TCPAddr{})
 		handle := func(batch string) {
@@ -160,7 +160,7 @@ func TestABatchThatWaitsForABlockHoldsUpNoOther(t *testing.T) {
 
 // FuzzMessage holds the server to one well-formed response for any bytes, and to forgetting them afterwards.
 func FuzzMessage(f *testing.F) {
-	network := chaintest.NewNetwork(4, 2, 1000)
+	network := chaintest.NewNetworkIn(chain.LatestProtocol, 4, 2, 1000)
 	node, purchase := network.NewNode(replica.Options{}), network.Purchase(0, 1, 1)
 	node.Finalize(purchase)
 	payment := network.Purchase(0, 1, 1).Sign(network.Network.ID, 0, 0, network.AccountKeys[0])
@@ -207,7 +207,7 @@ func FuzzMessage(f *testing.F) {
 
 func TestAnswersThatCannotBeRefusedAreNotChargedToOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		network := chaintest.NewNetwork(4, 2, 1000)
+		network := chaintest.NewNetworkIn(chain.LatestProtocol, 4, 2, 1000)
 		node := network.NewNode(replica.Options{})
 		s := newServer(t.Context(), Config{Genesis: network.Genesis, Replica: node.Reader, Node: currentNode{}})
 		source := s.connections.sourceOf(&net.TCPAddr{})

@@ -19,7 +19,7 @@ import (
 // Each epoch's proof repeats all earlier changes of operators, so what a client must read and verify grows as the square of the chain's age.
 func TestKnownIssueAChainTwiceAsOldCostsThriceTheBytesToConnect(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
-		cluster := rpctest.StartOn(memnet.New(), 0, rpc.Limits{})
+		cluster := rpctest.StartIn(chain.LatestProtocol, memnet.New(), 0, rpc.Limits{})
 		defer cluster.Close()
 		node, operators := cluster.NewNode(replica.Options{}), cluster.OperatorKeys
 		var received []int64

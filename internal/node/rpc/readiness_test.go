@@ -7,13 +7,14 @@ import (
 	"testing/synctest"
 	"time"
 
+	"kestrel/chain"
 	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/state/replica"
 )
 
 func TestANodeWhoseStreamsStandStillIsNotReady(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		network := chaintest.NewNetwork(1, 1, 1)
+		network := chaintest.NewNetworkIn(chain.LatestProtocol, 1, 1, 1)
 		s := newServer(t.Context(), Config{Genesis: network.Genesis, Replica: network.NewNode(replica.Options{}).Reader, Node: currentNode{}})
 		expect := func(status int) {
 			t.Helper()

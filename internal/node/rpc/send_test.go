@@ -313,7 +313,7 @@ func TestOnlyTheProofOfAFreshReceiptIsCheap(t *testing.T) {
 
 func TestANodeInAnEarlierEpochRefusesNoValidForwardedPaymentForGood(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
-		f := start(t, rpc.Limits{})
+		f := startIn(t, chain.FirstProtocol)
 		split, err := f.Purchase(0, 1, 5).WithSale(chain.Sale{Parts: []chain.Part{{Payee: f.Address(2), Amount: 1}}})
 		if err != nil {
 			t.Fatal(err)
@@ -344,7 +344,7 @@ func TestAnActThatNeverEntersABlockIsNotPassedOn(t *testing.T) {
 
 func TestARepeatIsNotDeniedByANodeThatLacksItsReceipt(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
-		f := onCluster(t, rpctest.StartIn(chain.LatestProtocol, memnet.New(), 1, rpc.Limits{})).connected()
+		f := start(t, rpc.Limits{})
 		source := f.NewNode(replica.Options{})
 		var paid []chain.Purchase
 		for range 200 {

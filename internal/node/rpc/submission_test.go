@@ -15,7 +15,7 @@ import (
 
 // behindThinLink returns a read node whose upstream accepts each payment after a delay.
 func behindThinLink(t *testing.T, delay time.Duration) *fixture {
-	f := onCluster(t, rpctest.StartOn(memnet.New(), 0, rpc.Limits{}))
+	f := onCluster(t, rpctest.StartIn(chain.LatestProtocol, memnet.New(), 0, rpc.Limits{}))
 	f.Forwards = true
 	f.Serve(f.NewNode(replica.Options{}), rpc.Limits{}).Intercept(func(p *chain.Payment, reply func(api.Acceptance, *api.Error)) {
 		time.AfterFunc(delay, func() { f.Accept(p, reply) })

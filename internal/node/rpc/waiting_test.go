@@ -8,7 +8,6 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/lab/memnet"
-	"kestrel/internal/lab/rpctest"
 	"kestrel/internal/node/rpc"
 	"kestrel/internal/state/replica"
 )
@@ -241,7 +240,7 @@ func TestAProofThatWasAskedOfAStaleNodeStaysStale(t *testing.T) {
 
 func TestAWaitIsNotEndedByTheLockOfARestartThatHasNotBegun(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
-		f := start(t, rpc.Limits{})
+		f := startIn(t, chain.FirstProtocol)
 		f.node.Finalize()
 		purchase := f.Purchase(0, 1, 1)
 		f.node.CloseBlock(purchase)
@@ -254,7 +253,7 @@ func TestAWaitIsNotEndedByTheLockOfARestartThatHasNotBegun(t *testing.T) {
 
 func TestAVoidCaptureIsDroppedWithItsLastSlot(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
-		f := onCluster(t, rpctest.StartIn(chain.LatestProtocol, memnet.New(), 1, rpc.Limits{})).connected()
+		f := start(t, rpc.Limits{})
 		capture, err := f.Purchase(0, 0, 1).WithCapture(chain.Capture{Hold: f.ID(f.Purchase(1, 0, 1)), From: f.Address(1)})
 		must(t, err)
 		verdict := f.sendAndWait(capture, chain.Final)

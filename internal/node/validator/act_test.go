@@ -100,7 +100,7 @@ func TestActsOnARunningChain(t *testing.T) {
 
 // Anyone can sign an act with a hundred keys of their own.
 func TestAnActWaitsForItsCheckAsAllItsSignatures(t *testing.T) {
-	n, d := chaintest.NewNetwork(1, chain.MaxOperators, 0), stoppedDoor(new(time.Minute), 0)
+	n, d := chaintest.NewNetworkIn(chain.LatestProtocol, 1, chain.MaxOperators, 0), stoppedDoor(new(time.Minute), 0)
 	d.widenWindow()
 	payment, refused := n.Wrap(n.Act(0, &chain.SetReserve{}, n.AccountKeys...)), 0
 	for range maxAtDoor/chain.MaxOperators + 1 {

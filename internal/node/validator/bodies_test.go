@@ -27,7 +27,7 @@ func TestTheSubBlocksThatTheCoreWaitsForPassABacklog(t *testing.T) {
 // The node has no core, so a sub-block that got as far as a check would end the test, whether good or bad.
 func TestALapsedSubBlockIsForgottenUnchecked(t *testing.T) {
 	n := &node{mailbox: mailbox{events: make(chan func(), 1)}}
-	n.replica = chaintest.NewNetwork(2, 2, 0).NewNode(replica.Options{}).Reader
+	n.replica = chaintest.NewNetworkIn(chain.LatestProtocol, 2, 2, 0).NewNode(replica.Options{}).Reader
 	b, sub := newBodies(n), &chain.SubBlock{Lane: 1, LastSlot: 9}
 	if b.add(body{SubBlock: sub, from: 1}); !b.holds(sub.Lane, sub.Mark) {
 		t.Fatal("it was not queued, although it had not lapsed")

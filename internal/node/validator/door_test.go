@@ -30,7 +30,7 @@ func (n *network) open(v int) *node {
 
 func TestAReplayDoesNotCountAgainstItsPayer(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
-		alone := &network{Network: chaintest.NewNetwork(1, 2, 0), t: t, net: memnet.New(), peers: []string{"127.0.0.1:0"}, members: []*member{{dir: t.TempDir()}}}
+		alone := &network{Network: chaintest.NewNetworkIn(chain.LatestProtocol, 1, 2, 0), t: t, net: memnet.New(), peers: []string{"127.0.0.1:0"}, members: []*member{{dir: t.TempDir()}}}
 		n := alone.open(0)
 		ctx, cancel := context.WithCancel(t.Context())
 		ended := make(chan error)
@@ -116,9 +116,7 @@ func TestAValidatorWhoseLoopIsStuckRefusesEverySend(t *testing.T) {
 // Without its hint a card costs every other validator three times as much to check, and no verdict would show that.
 func TestTheHintThatTheDoorFindsReachesThePeers(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
-		latest := chaintest.NewNetworkIn(chain.LatestProtocol, 3, 2, 0)
-		others := newNetworkIn(t, t.TempDir(), 3, func(_ int, config *Config) { config.Genesis = latest.Genesis })
-		others.Network = latest
+		others := newNetwork(t, 3)
 		others.stop(0)
 		peer := others.open(0)
 		ctx, stop := context.WithCancel(t.Context())

@@ -54,7 +54,7 @@ func startOnStoredFolder(t *testing.T, stored string, latest bool) {
 	}
 	time.Sleep(2 * storedFolderAge)
 	// The chain has stood still since the folder was saved, and by default would resume at most a day later.
-	n := newNetworkIn(t, dir, 1, func(_ int, config *Config) { config.MaxClockJump = chaintime.NoJumpLimit })
+	n := newOldNetworkIn(t, dir, 1, func(_ int, config *Config) { config.MaxClockJump = chaintime.NoJumpLimit })
 	n.nonce = 100
 	n.expectPaid(0, 1)
 	n.pay(0, 0)
@@ -101,7 +101,7 @@ func TestAFolderGetsThePresentFormatWhenItsChainSwitches(t *testing.T) {
 	for version, format := range map[chain.Protocol]byte{2: 9, chain.LatestProtocol: store.Format()} {
 		t.Run(fmt.Sprint(version), func(t *testing.T) {
 			memnet.Test(t, func(t *testing.T) {
-				n := newNetwork(t, 1)
+				n := newOldNetworkIn(t, t.TempDir(), 1)
 				n.pay(0, 0)
 				n.moveTo(1, version)
 				n.pay(0, 0)
@@ -164,7 +164,7 @@ func TestSaveAFolder(t *testing.T) {
 		t.Skip("only with -save-folder")
 	}
 	memnet.Test(t, func(t *testing.T) {
-		n := newNetwork(t, 1)
+		n := newOldNetworkIn(t, t.TempDir(), 1)
 		n.pay(0, 0)
 		n.moveTo(1, chain.LatestProtocol)
 		wallet := n.operator(0)
@@ -194,7 +194,7 @@ func (n *network) operator(without int) *client.Client {
 }
 
 // move begins an epoch in which the first validator has another address.
-func (n *network) move(epoch chain.Epoch) { n.moveTo(epoch, chain.FirstProtocol) }
+func (n *network) move(epoch chain.Epoch) { n.moveTo(epoch, n.Genesis.Network.Protocol) }
 
 func (n *network) moveTo(epoch chain.Epoch, version chain.Protocol) {
 	operator := n.operator(0)
@@ -206,7 +206,7 @@ func (n *network) moveTo(epoch chain.Epoch, version chain.Protocol) {
 
 func TestAChainInARetiredVersionTakesOnlyTheSwitch(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
-		n := newNetworkIn(t, t.TempDir(), 1, func(_ int, config *Config) { config.OldestProtocol = chain.OldestLiveProtocol })
+		n := newOldNetworkIn(t, t.TempDir(), 1, func(_ int, config *Config) { config.OldestProtocol = chain.OldestLiveProtocol })
 		n.Slot = chain.SlotAt(time.Now())
 		payment := n.Signed(n.Purchase(0, 1, 1))[0]
 		if err := n.members[0].Call(t.Context(), api.MethodSend, api.SendParams{Payment: payment.Append(nil)}, nil); err == nil || !strings.Contains(err.Error(), "must switch") {

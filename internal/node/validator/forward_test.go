@@ -24,7 +24,7 @@ func forwardMessage(kind byte, id uint64, body []byte) []byte {
 }
 
 func FuzzDecodeForward(f *testing.F) {
-	n := chaintest.NewNetwork(1, 2, 1000)
+	n := chaintest.NewNetworkIn(chain.LatestProtocol, 1, 2, 1000)
 	payment := n.Purchase(0, 1, 5).Sign(n.Network.ID, 0, 1, n.AccountKeys[0])
 	f.Add(forwardMessage(kindForward, 7, payment.Append(nil)))
 	f.Add(forwardMessage(kindForwardReply, 7, []byte(`{"acceptance":{"lane":1,"mark":{"epoch":2,"number":3},"last_slot":4}}`)))
@@ -71,7 +71,7 @@ func (p *post) Submit(_ *chain.Payment, reply func(api.Acceptance, *api.Error)) 
 }
 
 var forwardedPayment = sync.OnceValue(func() *chain.Payment {
-	n := chaintest.NewNetwork(2, 2, 1000)
+	n := chaintest.NewNetworkIn(chain.LatestProtocol, 2, 2, 1000)
 	return new(n.Purchase(0, 1, 5).Sign(n.Network.ID, 1, 1, n.AccountKeys[0]))
 })
 

@@ -11,7 +11,6 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
-	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/protocol/lane"
 	"kestrel/internal/state/store"
@@ -54,9 +53,7 @@ func TestAFullPartialBlockReachesEveryone(t *testing.T) {
 
 func testFullPartialBlock(t *testing.T) {
 	const most = 1 << 16 // Validators of 0.4.0 vote for no more.
-	genesis := chaintest.NewNetworkIn(chain.LatestProtocol, 3, 2, 0)
-	n := newNetworkIn(t, t.TempDir(), 3, func(_ int, config *Config) { config.Genesis = genesis.Genesis })
-	n.Network = genesis
+	n := newNetwork(t, 3)
 	n.pay(0, 0)
 	other := n.reopen(1)
 	time.Sleep(5 * time.Second)

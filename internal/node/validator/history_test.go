@@ -67,7 +67,7 @@ func (n *network) submitRemoval(v chain.Validator, epoch chain.Epoch, change cha
 	defer operator.Close()
 	n.Slot = chain.SlotAt(time.Now())
 	change.NewEpoch = chain.NewEpoch{
-		Epoch: epoch, Protocol: chain.FirstProtocol, Succession: chain.SuccessionHash(nil), Edits: []chain.Edit{{Kind: chain.RemoveValidator, Validator: v}},
+		Epoch: epoch, Protocol: chain.LatestProtocol, Succession: chain.SuccessionHash(nil), Edits: []chain.Edit{{Kind: chain.RemoveValidator, Validator: v}},
 	}
 	_, err := operator.Submit(ctx, n.Act(0, &change))
 	return err

@@ -4,14 +4,12 @@ import (
 	"testing"
 	"time"
 
-	"kestrel/chain"
 	"kestrel/internal/lab/memnet"
 )
 
 func TestAMajorityMayStopForFifteenMinutesAndNoLonger(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		n := newNetwork(t, 3)
-		n.beginEpochIn(chain.LatestProtocol, 0)
 		n.pay(0, 0)
 		stopFor := func(pause time.Duration) {
 			n.stopAll()

@@ -98,7 +98,7 @@ func TestRestartsOfABareMajority(t *testing.T) {
 
 		for name, loseProof := range map[string]func(*member) error{
 			"the hosts reboot":      func(m *member) error { return os.RemoveAll(m.runtimeDir) },
-			"the markers expire":    func(*member) error { time.Sleep(16 * time.Second); return nil },
+			"the markers expire":    func(*member) error { time.Sleep(16 * time.Minute); return nil },
 			"the disks are retired": func(m *member) error { return RetireDisk(m.dir) },
 		} {
 			t.Log(name)

@@ -65,7 +65,13 @@ func newNetwork(t *testing.T, size int) *network { return newNetworkIn(t, t.Temp
 
 func newNetworkIn(t *testing.T, dir string, size int, adjust ...func(v int, config *Config)) *network {
 	memory := memnet.New()
-	return startNetwork(t, memory, memory.Addresses(size), dir, adjust...)
+	return startNetwork(t, chain.LatestProtocol, memory, memory.Addresses(size), dir, adjust...)
+}
+
+// newOldNetworkIn begins in the first version, with the genesis of the stored folders.
+func newOldNetworkIn(t *testing.T, dir string, size int, adjust ...func(v int, config *Config)) *network {
+	memory := memnet.New()
+	return startNetwork(t, 0, memory, memory.Addresses(size), dir, adjust...)
 }
 
 // newRealNetwork starts validators on the operating system's own sockets and clocks.
@@ -73,12 +79,12 @@ func newRealNetwork(t *testing.T, dir string, size int) *network {
 	realclock.Need()
 	claims := ports.From(0)
 	t.Cleanup(claims.Release)
-	return startNetwork(t, transport.OS{}, must(claims.Addresses(size)), dir, func(_ int, config *Config) { config.Clock = nil })
+	return startNetwork(t, chain.LatestProtocol, transport.OS{}, must(claims.Addresses(size)), dir, func(_ int, config *Config) { config.Clock = nil })
 }
 
-func startNetwork(t *testing.T, on transport.Net, peers []string, dir string, adjust ...func(v int, config *Config)) *network {
+func startNetwork(t *testing.T, version chain.Protocol, on transport.Net, peers []string, dir string, adjust ...func(v int, config *Config)) *network {
 	size := len(peers)
-	n := &network{Network: chaintest.NewNetwork(size, 2, 0), t: t, net: on, peers: peers, adjust: adjust}
+	n := &network{Network: chaintest.NewNetworkIn(version, size, 2, 0), t: t, net: on, peers: peers, adjust: adjust}
 	for v := range size {
 		n.members = append(n.members, &member{dir: filepath.Join(dir, fmt.Sprint(v)), runtimeDir: t.TempDir()})
 	}

@@ -22,7 +22,7 @@ func testNewcomer(t *testing.T, founders int) {
 		n := newHosts(t, founders)
 		add := func(edit chain.Edit) error {
 			n.Slot = chain.SlotAt(time.Now())
-			act := n.Act(0, &chain.SetValidators{NewEpoch: chain.NewEpoch{Epoch: 1, Protocol: chain.FirstProtocol, Edits: []chain.Edit{edit}}})
+			act := n.Act(0, &chain.SetValidators{NewEpoch: chain.NewEpoch{Epoch: 1, Protocol: chain.LatestProtocol, Edits: []chain.Edit{edit}}})
 			_, err := n.send(0, act.Payment(0, n.purchase().Expiry))
 			return err
 		}

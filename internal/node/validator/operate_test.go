@@ -21,7 +21,7 @@ import (
 func TestHistoryOutlivesEveryDiskThatHeldIt(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		// The chain is so long that an empty validator is sent a snapshot, and not the blocks.
-		past, dir := chaintest.NewNetwork(3, 2, chain.SlotAt(time.Now().Add(-time.Hour))), t.TempDir()
+		past, dir := chaintest.NewNetworkIn(chain.LatestProtocol, 3, 2, chain.SlotAt(time.Now().Add(-time.Hour))), t.TempDir()
 		first := past.Purchase(0, 1, chain.Unit)
 		node := past.NewNodeIn(filepath.Join(dir, "0"), replica.Options{})
 		node.Seal(false, nil, past.Signed(first)...)

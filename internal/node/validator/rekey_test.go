@@ -39,7 +39,7 @@ func TestAChangeOfKeyLosesNoForwardedSend(t *testing.T) {
 		defer operator.Close()
 		n.Slot = chain.SlotAt(time.Now())
 		act := n.Act(0, &chain.SetValidators{NewEpoch: chain.NewEpoch{
-			Epoch: 1, Protocol: chain.FirstProtocol, Succession: chain.SuccessionHash(nil), Edits: []chain.Edit{edit},
+			Epoch: 1, Protocol: chain.LatestProtocol, Succession: chain.SuccessionHash(nil), Edits: []chain.Edit{edit},
 		}})
 
 		var calls sync.WaitGroup

@@ -158,7 +158,7 @@ func TestHostsThatAMajorityHasLeftDoNotCarryOnOnceTheNetworkHasGrown(t *testing.
 		thaw := time.After(shortLifetime)
 		edits := n.newcomers(2)
 		n.Slot = chain.SlotAt(time.Now())
-		act := n.Act(0, &chain.SetValidators{NewEpoch: chain.NewEpoch{Epoch: 1, Protocol: chain.FirstProtocol, Edits: edits}, AllowHalt: true})
+		act := n.Act(0, &chain.SetValidators{NewEpoch: chain.NewEpoch{Epoch: 1, Protocol: chain.LatestProtocol, Edits: edits}, AllowHalt: true})
 		if _, err := n.send(2, act.Payment(2, n.purchase().Expiry)); err == nil || !strings.Contains(err.Error(), "cannot be changed for another") {
 			t.Fatalf("a change just after the cold start gives %v", err)
 		}

@@ -20,18 +20,15 @@ import (
 	"kestrel/internal/state/store"
 )
 
-// newSealingNetwork begins in the latest version.
+// newSealingNetwork gives each key an anchor, unless its host keeps records.
 func newSealingNetwork(t *testing.T, size int, adjust ...func(int, *Config)) *network {
-	latest := chaintest.NewNetworkIn(chain.LatestProtocol, size, 2, 0)
 	anchors := t.TempDir()
-	n := newNetworkIn(t, t.TempDir(), size, append(adjust, func(v int, config *Config) {
-		if config.Genesis = latest.Genesis; config.RecordPrefix == "" {
+	return newNetworkIn(t, t.TempDir(), size, append(adjust, func(v int, config *Config) {
+		if config.RecordPrefix == "" {
 			config.Anchor, config.AnchorAnywhere = filepath.Join(anchors, fmt.Sprint(v)), true
 			_ = anchor.Create(config.Anchor, config.Key.Public(), true) // It exists from the second start on.
 		}
 	})...)
-	n.Network = latest
-	return n
 }
 
 func (n *network) connect(urls ...string) *client.Client {
@@ -142,7 +139,7 @@ func TestEveryWayToWaitReachesTheSeal(t *testing.T) {
 
 func TestTheSwitchToSealsHasAHandover(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
-		n := newNetwork(t, 3)
+		n := newOldNetworkIn(t, t.TempDir(), 3)
 		n.expectPause(n.connect(n.members[0].url), n.purchase(), "has no seals")
 		n.pay(0, 0)
 		n.expectPaid(0, 1)

@@ -55,7 +55,7 @@ func (n *network) expectReason(v int, words string) {
 // changeValidators has a validator's lane take the act that begins epoch 1, and waits until it knows of that epoch.
 func (n *network) changeValidators(via int, edits ...chain.Edit) {
 	n.t.Helper()
-	n.beginEpochIn(chain.FirstProtocol, via, edits...)
+	n.beginEpochIn(chain.LatestProtocol, via, edits...)
 }
 
 // beginEpochIn is changeValidators for any version of the protocol.
@@ -192,7 +192,7 @@ func TestARemovedFounderDoesNotRefillTheOthersWithASecondChain(t *testing.T) {
 
 // The operator destroys the old key as soon as the status has the new one.
 func TestANewKeyIsReportedOnlyOnceItsEpochWouldSurviveAPowerLoss(t *testing.T) {
-	network := chaintest.NewNetwork(1, 2, 1000)
+	network := chaintest.NewNetworkIn(chain.LatestProtocol, 1, 2, 1000)
 	disk, edit := network.NewNode(replica.Options{}), network.Rekey(0)
 	n := &node{store: disk.Store, keys: keyring{keys: []chain.PrivateKey{network.ValidatorKeys[0], network.KeyOf(edit.Key)}}}
 	n.mesh = must(peer.Start(peer.Config{Network: network.Network, Key: network.ValidatorKeys[0], Listen: "127.0.0.1:0", Addresses: []string{""}, Log: slog.New(slog.DiscardHandler)}))
@@ -209,7 +209,7 @@ func TestANewKeyIsReportedOnlyOnceItsEpochWouldSurviveAPowerLoss(t *testing.T) {
 }
 
 func TestAValidatorWhoseDiskEndsWithItsNewKeyAsksForTheOldOne(t *testing.T) {
-	network := chaintest.NewNetwork(3, 2, 1000)
+	network := chaintest.NewNetworkIn(chain.LatestProtocol, 3, 2, 1000)
 	disk, edit := network.NewNode(replica.Options{}), network.Rekey(2)
 	disk.Seal(true, nil, *network.Wrap(disk.ValidatorsAct(edit)))
 	n := &node{replica: disk.Reader, daemon: &daemon.Daemon{Replica: disk.Writer}, keys: keyring{keys: []chain.PrivateKey{network.KeyOf(edit.Key)}}}
