@@ -20,7 +20,7 @@ const (
 	WebhookPartReceived = "payment.part_received"
 	// WebhookLeftHome says that the account has left the index's home, so that no later payment is announced.
 	WebhookLeftHome = "account.left_home"
-	// WebhookRecheck tells an endpoint for provisional payments that the index may have forgotten what it has announced.
+	// WebhookRecheck tells an endpoint for provisional payments that the index has started or been restored, and so may have forgotten what it has announced.
 	WebhookRecheck = "provisional.recheck"
 )
 

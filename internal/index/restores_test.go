@@ -4,6 +4,7 @@ import (
 	"database/sql"
 	"net/http"
 	"net/url"
+	"os"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
@@ -84,6 +85,49 @@ func TestARestoreOnAnotherHostHasTheShopRecheckWhatItWasSent(t *testing.T) {
 		})
 		if got != "received recheck received" {
 			t.Errorf("the last words are %s", got)
+		}
+	})
+}
+
+// The notes are as they were at the backup, so they lack all that was sent afterwards.
+func TestARestoreWithOldNotesHasTheShopRecheckWhatItWasSent(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := newFixture(t, "sqlite", memnet.New())
+		got := f.lastWordsAfterARestore(func(s *service) bool {
+			must(0, s.stop())
+			for _, notes := range must(filepath.Glob(filepath.Join(filepath.Dir(f.conflictFile), "*announced*"))) {
+				must(0, os.Truncate(notes, 0))
+			}
+			return true
+		})
+		if got != "received recheck received" {
+			t.Errorf("the last words are %s", got)
+		}
+	})
+}
+
+func TestAnEndpointThatIsLoadedIntoARunningIndexIsAskedToRecheck(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := newFixture(t, "sqlite", memnet.New())
+		kept := f.node.Finalize().Header.Seq
+		s, shop, backup := f.start().catchUp(), f.newReceiver(), f.source
+		s.addEndpoint(shop, f.Address(1), chain.Provisional)
+		f.node.Propose(f.Purchase(0, 1, 5))
+		s.drain(shop)
+		must(0, s.stop())
+		f.node.Fork(kept)
+		f.Slot += 100
+		f.node.Finalize()
+		f.source, f.conflictFile = filepath.Join(t.TempDir(), "new.db"), filepath.Join(t.TempDir(), "conflict")
+		s = f.start().catchUp()
+		must(f.sql().Exec("ATTACH $1 AS backup; INSERT INTO endpoints SELECT * FROM backup.endpoints", backup))
+		for range 3 {
+			time.Sleep(5 * time.Second)
+			f.node.Finalize()
+		}
+		s.drain(shop)
+		if got := shop.messages(); len(got) != 2 || got[1].Recheck == nil || got[1].Recheck.Since.Time().After(got[0].Timestamp) {
+			t.Errorf("the shop has heard %+v", got)
 		}
 	})
 }

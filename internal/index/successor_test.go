@@ -184,7 +184,7 @@ func (r *receiver) believed() (paid []chain.ID) {
 	}
 	slices.SortFunc(messages, func(a, b request) int { return int(a.Sequence) - int(b.Sequence) })
 	for _, m := range messages {
-		if paid = slices.DeleteFunc(paid, func(id chain.ID) bool { return id == m.PaymentID() }); m.Revocation == nil {
+		if paid = slices.DeleteFunc(paid, func(id chain.ID) bool { return id == m.PaymentID() }); m.Payment != nil {
 			paid = append(paid, m.PaymentID())
 		}
 	}

@@ -43,8 +43,6 @@ type announcementLog struct {
 	settled int
 	// borrowed are from other databases' files, which stay as they are, since their indexes may be running.
 	borrowed map[announcement]bool
-	// missing says that there was no file at the start, and that the endpoints have yet to be told so.
-	missing bool
 }
 
 // borrowedLife is how far the final time may pass a borrowed announcement. An index that is beyond that has reviewed it in an earlier run.
@@ -66,8 +64,6 @@ func (l *announcementLog) load() error {
 			}
 		}
 	}
-	_, err := os.Stat(l.path)
-	l.missing = l.path != "" && err != nil
 	own, err := readAnnouncements(l.path)
 	for _, a := range own {
 		l.open[a], l.borrowed[a] = a.Time, false
@@ -118,20 +114,6 @@ func (l *announcementLog) add(announcements []announcement) error {
 	}
 	_, err = file.Write(linesOf(announcements))
 	return errors.Join(err, file.Close())
-}
-
-func (l *announcementLog) isMissing() bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.missing
-}
-
-// begin makes the file, so that the next start can tell an empty one from one that is lost. If that fails, the endpoints are only told again.
-func (l *announcementLog) begin() {
-	_ = l.add(nil)
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.missing = false
 }
 
 // due returns the announcements to look at once a time is final.

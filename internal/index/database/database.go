@@ -54,6 +54,7 @@ type DB struct {
 	knownEndpoints atomic.Int64
 	edits          editLog
 	announced      announcementLog
+	vouched        vouched
 }
 
 // A dialect holds what differs between SQLite and PostgreSQL.

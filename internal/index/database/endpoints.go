@@ -112,6 +112,9 @@ func (db *DB) AddEndpoint(ctx context.Context, e Endpoint, replaces func(Endpoin
 			return err
 		}
 		if i := slices.IndexFunc(others, replaces); i >= 0 {
+			if db.vouched.has(others[i].ID) {
+				db.vouched.add(e.ID)
+			}
 			statements := [][]any{{"UPDATE endpoints SET id = $1, secret = $2 WHERE id = $3", e.ID, e.Secret, others[i].ID}}
 			for _, table := range []string{"backlogs", "missed", "messages"} {
 				statements = append(statements, []any{"UPDATE " + table + " SET endpoint = $1 WHERE endpoint = $2", e.ID, others[i].ID})
@@ -121,6 +124,7 @@ func (db *DB) AddEndpoint(ctx context.Context, e Endpoint, replaces func(Endpoin
 		if len(others) >= MostEndpoints {
 			return ErrTooManyEndpoints
 		}
+		db.vouched.add(e.ID)
 		if err := db.beginMemberList(ctx, tx, e.Group); err != nil {
 			return err
 		}

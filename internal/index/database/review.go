@@ -40,29 +40,6 @@ func (w *Writer) reviewAnnouncements(ctx context.Context, tx transaction) error 
 	return nil
 }
 
-// askForRechecks follows a start without the announcements. The database may be a restored one, and then only the shops know what they were sent.
-// All of that lies after the backup's locks.
-func (w *Writer) askForRechecks(ctx context.Context) error {
-	p := &w.progress
-	if !w.db.announced.isMissing() {
-		return nil
-	}
-	endpoints, err := loadEndpoints(ctx, w.db.reads, "WHERE level = 'provisional'")
-	if err == nil && len(endpoints) > 0 {
-		err = w.change(ctx, func(transaction) error {
-			for _, e := range endpoints {
-				message := api.Webhook{Type: api.WebhookRecheck, Timestamp: p.FinalTime.Time(), Recheck: &api.Recheck{Since: p.FinalTime}}
-				w.outbox.add(recipient{endpoint: e.ID}, p.Locked, message, revocationPriority, &p.messages)
-			}
-			return nil
-		})
-	}
-	if err == nil {
-		w.db.announced.begin()
-	}
-	return err
-}
-
 // check reports whether no revocation can be owed for an announcement any more.
 func (r *review) check(ctx context.Context, a announcement) (done bool, err error) {
 	if a.Time < r.progress.Since || !r.scope.Holds(cmp.Or(a.Member, a.Account)) { // This database cannot know.

@@ -30,6 +30,8 @@ type Writer struct {
 	// These wait to be inserted together.
 	entries                  []entry
 	partials, holds, refunds [][]any
+	// rechecked are the endpoints that the transaction asks to recheck.
+	rechecked []string
 	// alone says that the transaction can have no copiers. They would wait for it, if it has deleted rows at their positions.
 	alone bool
 }
@@ -71,7 +73,7 @@ func (db *DB) NewWriter(ctx context.Context, chainID chain.Hash, scope Scope) (*
 	if err := w.progress.checkScope(scope); err != nil {
 		return nil, err
 	}
-	return w, w.askForRechecks(ctx)
+	return w, nil
 }
 
 // CheckScope refuses a database that was filled for other accounts, since its answers about these would be incomplete.
@@ -140,6 +142,9 @@ func (w *Writer) change(ctx context.Context, write func(transaction) error) erro
 		}
 		return w.progress.save(ctx, tx)
 	})
+	if err == nil {
+		w.db.vouched.add(w.rechecked...)
+	}
 	if a := &w.outbox.audience; err == nil && a.edits != nil {
 		w.db.edits.forget(a.edits)
 		a.edits = nil
@@ -155,6 +160,7 @@ func (w *Writer) begin(ctx context.Context, tx transaction) error {
 		RETURNING endpoints_version, swept_payments, swept, dropped_ms, kept_seq`,
 		p.version, string(p.Cursor)).Scan(&endpointsVersion, &p.sweptPayments, &p.swept, &p.Dropped, &p.keptSeq)
 	if errors.Is(err, sql.ErrNoRows) {
+		w.db.vouched.ids.Clear() // A recheck may be among what is gone.
 		return ErrOvertaken
 	} else if err != nil {
 		return err
@@ -167,7 +173,11 @@ func (w *Writer) begin(ctx context.Context, tx transaction) error {
 		}
 	}
 	w.outbox.numbering = &w.progress.Numbering
-	if err := w.outbox.refresh(ctx, tx, endpointsVersion, p); err != nil {
+	changed, err := w.outbox.refresh(ctx, tx, endpointsVersion, p)
+	if w.rechecked = nil; changed && err == nil {
+		w.rechecked, err = w.askForRechecks(ctx, tx)
+	}
+	if err != nil {
 		return err
 	}
 	if err = w.missPastHolds(ctx, tx); err == nil && w.outbox.owing {
