@@ -111,7 +111,7 @@ const ArchiveLag = 10 * time.Second
 // bodilessBlocks returns how many blocks lie from the first partial block without sub-blocks to the last, apart from those that are lost, or 0 if none is wanted any more.
 func (hs *History) bodilessBlocks() uint64 {
 	upTo := uint64(math.MaxUint64)
-	if locked := hs.blocks.Tips().Locked.Seq; hs.options.WantBodies { // An archive's always come a little after its stream.
+	if locked := hs.blocks.Tips().Locked.Seq; hs.options.WantBodies && hs.blocks.ending.Base() == nil { // An archive's come a little after its stream, for as long as that goes on.
 		upTo = locked - min(locked, uint64(ArchiveLag/chain.PartialInterval))
 	}
 	if last := hs.bodies.LastBodiless(upTo); last != nil && !hs.wantsBodies(last.Block) {
