@@ -77,7 +77,10 @@ func (b *Backfill) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 	}
 	wantsCopies := len(body) > 0 && body[0] == kindWantCopies
-	if wantsCopies {
+	if wantsCopies && b.name.Load() == 0 {
+		http.Error(w, "this archive has yet to read its bucket's name", http.StatusServiceUnavailable)
+		return
+	} else if wantsCopies {
 		body[0] = kindWantHeld
 	}
 	read, malformed := b.parse(body)

@@ -104,7 +104,7 @@ type sources interface {
 // A Backfill fetches its own node's missing history, and serves that of others.
 type Backfill struct {
 	Config
-	name    keeper
+	name    atomic.Uint64
 	sources sources
 	peers   *peers
 	guests  guests
@@ -143,7 +143,9 @@ func New(config Config) *Backfill {
 		Config: config, peers: &peers{replica: config.Replica, mesh: config.Mesh, answers: make(chan []byte, 1)},
 		wants: make([]atomic.Pointer[want], chain.MaxValidators), wanted: make(chan struct{}, 1), requests: make(chan request),
 	}
-	b.name = newKeeper(config.BucketURL)
+	if !b.hasBucket() {
+		b.name.Store(randomKeeper())
+	}
 	b.rereadings.news, b.rereadings.due = make(chan struct{}, 1), make(chan struct{}, 1)
 	b.syncs.turn, b.readBack = make(chan struct{}, 1), newReadBack(config.Replica)
 	b.peers.asked.Store(rand.Uint32N(uint32(b.peers.count())))
@@ -194,6 +196,9 @@ func (b *Backfill) Run(ctx context.Context) {
 	}
 	if b.TakeBodies != nil {
 		all.Go(func() { b.keepUp(ctx) })
+	}
+	if b.hasBucket() {
+		all.Go(func() { b.followBucketName(ctx) })
 	}
 	if b.Mesh != nil {
 		all.Go(func() { b.tell(ctx) })

@@ -3,34 +3,12 @@ package backfill
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
-	"encoding/binary"
-	"math/rand/v2"
 	"slices"
-	"strings"
 	"sync"
 
 	"kestrel/chain"
 	"kestrel/internal/state/replica"
 )
-
-// A keeper names the place where an archive's history rests, which is one copy. It is 0 if no archive has answered.
-type keeper uint64
-
-// newKeeper names a bucket by its URL, since archives in one bucket share their objects, and their disks keep only the latest.
-// Without one the name is random, so that an archive with two URLs counts once.
-func newKeeper(bucketURL string) keeper {
-	if bucketURL == "" {
-		return keeper(rand.Uint64() | 1)
-	}
-	sum := sha256.Sum256([]byte(strings.TrimRight(bucketURL, "/")))
-	return keeper(binary.BigEndian.Uint64(sum[:]) | 1)
-}
-
-// signHeld ends the answer to a question for copies.
-func (b *Backfill) signHeld(answer []byte) []byte {
-	return binary.BigEndian.AppendUint64(answer, uint64(b.name))
-}
 
 // A promise says how far one archive holds the history.
 type promise struct {

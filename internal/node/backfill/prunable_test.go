@@ -50,7 +50,7 @@ func TestAValidatorPrunesOnlyWhatHasEnoughCopies(t *testing.T) {
 					}
 					seed := checkedSeed(archive)
 					if seeds[name] = seed; strings.HasPrefix(name, "bucket") {
-						seed.name = newKeeper("https://store/history")
+						seed.name.Store(7)
 					}
 					running.Go(func() { seed.serve(t.Context()) })
 				}

@@ -38,7 +38,7 @@ type Config struct {
 	// With a Bucket, an archive keeps LocalHistory bytes of history on its disk. It saves the rest of its folder there once in SaveEvery.
 	LocalHistory int64
 	SaveEvery    time.Duration
-	// BucketURL names the Bucket, so that validators count the archives that share it as one copy.
+	// BucketURL gives the Bucket its name, if it has none yet. Validators count the archives that share it as one copy.
 	BucketURL string
 	// Advertise is this node's URL. Without it, no other read node is referred here.
 	Advertise string
