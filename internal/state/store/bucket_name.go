@@ -25,7 +25,9 @@ func (s *Store) BucketName(ctx context.Context, proposed uint64) (uint64, error)
 	if err != nil {
 		return 0, err
 	}
-	slices.SortFunc(names, func(a, b bucket.Object) int { return cmp.Or(a.Written.Compare(b.Written), strings.Compare(a.Name, b.Name)) })
+	slices.SortFunc(names, func(a, b bucket.Object) int {
+		return cmp.Or(a.Written.Compare(b.Written), strings.Compare(a.Name, b.Name))
+	})
 	for _, object := range names {
 		if name, err := strconv.ParseUint(strings.TrimPrefix(object.Name, folder), 16, 64); err == nil && name != 0 {
 			return name, nil
