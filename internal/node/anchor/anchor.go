@@ -1,7 +1,8 @@
 // Package anchor keeps a validator's last signed state in a small file, on a volume that is in no image or backup and moves with its key.
 //
 // The file has two slots, which are written in turn, so a torn write leaves the one before it. Nothing was sent on the strength of such a write.
-// Each slot has two copies, so a page that rots later cannot set the anchor back. The file never grows, and so needs no free space.
+// Each slot has two copies, and a write breaks off in only one of them. So a slot without a whole copy is damaged, and may have held the latest write:
+// the anchor then vouches for nothing, until it has been adopted anew. The file never grows, and so needs no free space.
 package anchor
 
 import (
@@ -28,8 +29,10 @@ const FileName = "anchor"
 var (
 	// ErrMissing is wrapped if a folder holds no anchor. Its volume may not be mounted yet.
 	ErrMissing = errors.New("there is no anchor")
-	// ErrDamaged is wrapped if no copy of the record can be read.
+	// ErrDamaged is wrapped if the whole file has been read, and holds no copy of the record.
 	ErrDamaged = errors.New("the anchor is damaged")
+	// ErrUnreadable is wrapped if the volume fails to read what may be the latest write. That may pass.
+	ErrUnreadable = errors.New("the anchor's volume fails to read")
 	// ErrOtherKey is wrapped if an anchor has never seen a key.
 	ErrOtherKey = errors.New("the anchor belongs to another key")
 )
@@ -51,7 +54,14 @@ func Read(dir string) (Record, error) {
 		return Record{}, err
 	}
 	defer file.Close()
-	return read(file)
+	record, lostSlot, err := read(file)
+	if lostSlot { // The validator may just have been writing that.
+		record, _, err = read(file)
+	}
+	if err != nil {
+		return Record{}, fmt.Errorf("%s: %w", file.Name(), err)
+	}
+	return record, nil
 }
 
 func openFile(dir string, mode int) (*os.File, error) {
@@ -63,24 +73,44 @@ func openFile(dir string, mode int) (*os.File, error) {
 }
 
 // read takes the latest page that is whole. It reads each by itself, since one may lie on a bad sector.
-func read(file *os.File) (latest Record, err error) {
-	err = fmt.Errorf("%w: %s", ErrDamaged, file.Name())
-	for i := range int64(2 * copies) {
-		page := make([]byte, pageSize)
-		_, failure := io.ReadFull(io.NewSectionReader(file, i*pageSize, pageSize), page)
-		if r, whole := decode(page); failure == nil && whole && (err != nil || r.Writes > latest.Writes) {
-			latest, err = r, nil
+// If the slot of the next write is lost, it reports that, and the record claims only what no later write can have changed.
+func read(file io.ReaderAt) (latest Record, lostSlot bool, err error) {
+	var whole [slots]bool
+	var failures [slots]error
+	for i := range int64(slots * copies) {
+		page, slot := make([]byte, pageSize), i/copies
+		if _, err := file.ReadAt(page, i*pageSize); err != nil && !errors.Is(err, io.EOF) {
+			failures[slot] = err
+		} else if r, ok := decode(page); ok && err == nil {
+			if whole[slot] = true; r.Writes >= latest.Writes {
+				latest = r
+			}
 		}
 	}
-	return latest, err
+	for slot, failure := range failures {
+		if failure != nil && !whole[slot] {
+			return Record{}, false, fmt.Errorf("%w: %w", ErrUnreadable, failure)
+		}
+	}
+	if whole == [slots]bool{} {
+		return Record{}, false, ErrDamaged
+	}
+	if lostSlot = !whole[(latest.Writes+1)%slots]; lostSlot {
+		latest.doubt()
+	}
+	return latest, lostSlot, nil
 }
 
 // An Anchor is open for one process and one chain. Any goroutine may use it.
 type Anchor struct {
 	// SyncDelay is added to each write, so that a benchmark can have a slow volume.
 	SyncDelay time.Duration
+	// LostSlot says that Open found damage which may have taken the latest write, and so has put the anchor out of force.
+	LostSlot bool
 
-	file    *os.File
+	file *os.File
+	// opened tells that file from another of its name.
+	opened  fs.FileInfo
 	lock    *flock.Flock
 	chainID chain.Hash
 
@@ -106,15 +136,21 @@ func Open(dir string, chainID chain.Hash, key chain.PublicKey) (_ *Anchor, err e
 	} else if !locked {
 		return nil, fmt.Errorf("another process is using the anchor in %s", dir)
 	}
-	// After a kill the latest slot may be only in the kernel's cache, and we are about to write over the other.
-	if err := a.file.Sync(); err != nil {
+	if a.opened, err = a.file.Stat(); err != nil {
 		return nil, err
 	}
-	if a.record, err = read(a.file); err != nil {
-		return nil, err
+	if a.record, a.LostSlot, err = read(a.file); err != nil {
+		return nil, fmt.Errorf("%s: %w", a.file.Name(), err)
 	}
 	if !a.record.Has(key) {
 		return nil, fmt.Errorf("%w: the one in %s is for %#x, and not for %#x", ErrOtherKey, dir, a.record.Keys[len(a.record.Keys)-1][:], key[:])
+	}
+	if a.LostSlot {
+		a.record.Writes++
+	}
+	// The latest slot may be only in the kernel's cache, and we are about to write over the other. To sync is not enough: after a sync has failed, its pages pass for clean.
+	if err := a.store(); err != nil {
+		return nil, err
 	}
 	return a, nil
 }
@@ -159,8 +195,21 @@ func (a *Anchor) write() error {
 	}
 	a.record.Writes++
 	time.Sleep(a.SyncDelay)
-	if _, a.failed = a.file.WriteAt(a.record.encode(), int64(a.record.Writes%2)*copies*pageSize); a.failed == nil {
-		a.failed = a.file.Sync()
-	}
+	a.failed = a.store()
 	return a.failed
+}
+
+// store puts the record in its slot. It fails if the next start would not find that.
+func (a *Anchor) store() error {
+	if _, err := a.file.WriteAt(a.record.encode(), int64(a.record.Writes%slots)*copies*pageSize); err != nil {
+		return err
+	}
+	if err := a.file.Sync(); err != nil {
+		return err
+	}
+	named, err := os.Stat(a.file.Name())
+	if errors.Is(err, fs.ErrNotExist) || err == nil && !os.SameFile(named, a.opened) {
+		return fmt.Errorf("%s has been deleted or replaced", a.file.Name())
+	}
+	return err
 }

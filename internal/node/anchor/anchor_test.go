@@ -1,15 +1,19 @@
 package anchor
 
 import (
+	"bytes"
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"kestrel/chain"
+	"kestrel/internal/protocol/seal"
 	"kestrel/internal/protocol/signstate"
 )
 
@@ -52,8 +56,8 @@ func TestATornWriteLeavesTheStateBeforeOrAfterIt(t *testing.T) {
 		lock(dir, chainID, 100) // so that the next round tears the other slot
 		for at := 0; at < len(after); at += 512 {
 			for _, torn := range [][]byte{slices.Concat(after[:at], before[at:]), slices.Concat(before[:at], after[at:])} {
-				if got := stateIn(dir, torn, chainID).Locked; got != 2*seq && got != 2*seq+1 {
-					t.Fatalf("a write that was torn at %d leaves the lock %d", at, got)
+				if got := stateIn(dir, torn, chainID); got.Stage != signstate.Anchored || got.Locked != 2*seq && got.Locked != 2*seq+1 {
+					t.Fatalf("a write that was torn at %d leaves %+v", at, got)
 				}
 			}
 		}
@@ -68,6 +72,84 @@ func TestADamagedPageDoesNotSetTheAnchorBack(t *testing.T) {
 		damaged := slices.Clone(file)
 		if damaged[at] ^= 1; stateIn(dir, damaged, chainID).Locked != 2 {
 			t.Fatalf("a bit at %d sets it back", at)
+		}
+	}
+}
+
+func TestADamagedSlotPutsTheAnchorOutOfForce(t *testing.T) {
+	for slot := range slots {
+		for name, damage := range map[string]func([]byte){
+			"zeros":              func(b []byte) { clear(b) },
+			"a bit in each copy": func(b []byte) { b[1100] ^= 1; b[pageSize+1100] ^= 1 },
+		} {
+			dir := create(t)
+			lock(dir, chainID, 1)
+			file := lock(dir, chainID, 2)
+			damage(file[slot*copies*pageSize:][:copies*pageSize])
+			want := signstate.State{Stage: signstate.Adopting, Locked: uint64(1 + slot), Note: seal.Note{Partial: true}}
+			if got := stateIn(dir, file, chainID); got != want {
+				t.Errorf("with %s in slot %d it shows %+v", name, slot, got)
+			}
+			for _, first := range []bool{true, false} {
+				a := must(Open(dir, chainID, key))
+				if a.Close(); a.State() != want || a.LostSlot != first || a.record.Born {
+					t.Errorf("with %s in slot %d it opens with %+v, and reports the loss: %t", name, slot, a.record, a.LostSlot)
+				}
+			}
+		}
+	}
+}
+
+// A failingVolume has a bit for each page that it cannot read.
+type failingVolume struct {
+	io.ReaderAt
+	bad int
+}
+
+func (v failingVolume) ReadAt(b []byte, at int64) (int, error) {
+	if v.bad>>(at/pageSize)&1 == 1 {
+		return 0, syscall.EIO
+	}
+	return v.ReaderAt.ReadAt(b, at)
+}
+
+func TestAFailedReadIsNeitherDamageNorAStepBack(t *testing.T) {
+	dir := create(t)
+	lock(dir, chainID, 1)
+	file := bytes.NewReader(lock(dir, chainID, 2))
+	for bad := range 1 << (slots * copies) {
+		record, lostSlot, err := read(failingVolume{file, bad})
+		if bad&0b0011 == 0b0011 || bad&0b1100 == 0b1100 {
+			if !errors.Is(err, ErrUnreadable) || !errors.Is(err, syscall.EIO) || errors.Is(err, ErrDamaged) {
+				t.Errorf("the pages %04b fail, which gives %v", bad, err)
+			}
+		} else if state := record.state(chainID); err != nil || lostSlot || state.Locked != 2 || state.Stage != signstate.Anchored {
+			t.Errorf("the pages %04b fail, which gives %+v, %v", bad, state, err)
+		}
+	}
+}
+
+// The same write makes a slot durable that a failed sync has left in the kernel's cache.
+func TestOpeningWritesTheLatestSlotAgain(t *testing.T) {
+	dir := create(t)
+	lock(dir, chainID, 1)
+	sound := lock(dir, chainID, 2)
+	stateIn(dir, slices.Concat(make([]byte, pageSize), sound[pageSize:]), chainID)
+	if !bytes.Equal(lock(dir, chainID, 2), sound) {
+		t.Error("the slot has only one copy")
+	}
+}
+
+func TestAnAnchorThatIsDeletedOrReplacedTakesNoWrite(t *testing.T) {
+	for _, replaced := range []bool{false, true} {
+		dir := create(t)
+		a := must(Open(dir, chainID, key))
+		if must(0, os.Remove(filepath.Join(dir, FileName))); replaced {
+			must(0, Create(dir, key, false))
+		}
+		err := a.Update(func(s *signstate.State) { s.Locked = 1 })
+		if a.Close(); err == nil || !strings.Contains(err.Error(), "deleted or replaced") {
+			t.Errorf("replaced: %t, and a write gives %v", replaced, err)
 		}
 	}
 }

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// A slot is so many copies of one page.
-	copies, pageSize = 2, 4096
+	// The file has so many slots, each with so many copies of one page.
+	slots, copies, pageSize = 2, 2, 4096
 	// The earliest key or chain makes room for one more than these.
 	maxKeys, maxChains = 32, 8
 )
@@ -88,6 +88,15 @@ func (r *Record) setState(id chain.Hash, state signstate.State) {
 		r.Chains[i].State = state
 	} else if r.Chains = append(r.Chains, Chain{id, state}); len(r.Chains) > maxChains {
 		r.Chains, r.Born = r.Chains[1:], false
+	}
+}
+
+// doubt leaves what holds even if a later write has been lost: how far the key had come at least, and which rivals it must not pledge.
+func (r *Record) doubt() {
+	r.Born = false
+	for i, c := range r.Chains {
+		c.Note.Partial = true
+		r.Chains[i].State = signstate.State{Stage: signstate.Adopting, Locked: c.Locked, Note: c.Note}
 	}
 }
 

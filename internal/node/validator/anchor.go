@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
 	"kestrel/chain"
 	"kestrel/internal/node/anchor"
@@ -24,7 +25,7 @@ func (c *Config) openAnchor(ctx context.Context) (*anchor.Anchor, error) {
 		return nil, nil
 	}
 	opened := make(chan *anchor.Anchor, 1)
-	err := unlessHung(ctx, func() error {
+	err := c.awaitAnchor(ctx, func() error {
 		a, err := anchor.Open(c.Anchor, c.Genesis.Network.ID, c.Key.Public())
 		opened <- a
 		return err
@@ -33,18 +34,32 @@ func (c *Config) openAnchor(ctx context.Context) (*anchor.Anchor, error) {
 	switch {
 	case errors.Is(err, anchor.ErrMissing):
 		return nil, fmt.Errorf("%w. Mount its volume there. %s", err, ifLost)
+	case errors.Is(err, anchor.ErrUnreadable):
+		return nil, fmt.Errorf("%w. Mend the volume. %s", err, ifLost)
 	case errors.Is(err, anchor.ErrDamaged), errors.Is(err, anchor.ErrOtherKey):
 		return nil, fmt.Errorf("%w: %w. Mount this validator's own. %s", daemon.ErrSettings, err, ifLost)
 	case err != nil:
-		return nil, err
+		return nil, fmt.Errorf("cannot open the anchor: %w", err)
 	}
 	a := <-opened
+	if a.LostSlot {
+		c.Log.Error("half of the anchor is damaged, and may have held its latest write. It proves nothing until this validator has caught up with the others; check its volume", "anchor", c.Anchor)
+	}
 	if err := anchor.CheckApart(filepath.Join(c.Anchor, anchor.FileName), c.Data, c.KeyFile); err != nil && !c.AnchorAnywhere {
 		a.Close()
 		return nil, fmt.Errorf("%w: %w", daemon.ErrSettings, err)
 	}
 	a.SyncDelay = c.AnchorDelay
 	return a, nil
+}
+
+// awaitAnchor runs some work on the anchor's volume, and logs if that hangs. During a start nothing else could tell.
+func (c *Config) awaitAnchor(ctx context.Context, work func() error) error {
+	warning := time.AfterFunc(stuckAfter, func() {
+		c.Log.Warn("the anchor's volume hangs, and this validator can neither start nor vote until it answers", "anchor", c.Anchor)
+	})
+	defer warning.Stop()
+	return unlessHung(ctx, work)
 }
 
 // checkAnchorSetting refuses to run without an anchor, unless the settings allow that or the validator has always done so.
@@ -83,7 +98,7 @@ func (n *node) writeAnchor(ctx context.Context, write func() error) error {
 	if n.anchor == nil {
 		return nil
 	}
-	if err := unlessHung(ctx, write); err != nil {
+	if err := n.awaitAnchor(ctx, write); err != nil {
 		return fmt.Errorf("stopping, because the anchor cannot be written: %w", err)
 	}
 	return nil

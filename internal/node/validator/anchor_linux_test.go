@@ -1,9 +1,11 @@
 package validator
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
@@ -143,13 +145,30 @@ func TestAnAnchorThatHangsKeepsNoValidatorFromStopping(t *testing.T) {
 		dir := n.adopt(0)
 		n.stop(0)
 		before, began := must(os.ReadFile(filepath.Join(dir, anchor.FileName))), time.Now()
-		err := n.refusal(0, func(c *Config) { c.AnchorDelay = time.Hour })
+		var log bytes.Buffer
+		err := n.refusal(0, func(c *Config) { c.AnchorDelay, c.Log = time.Hour, slog.New(slog.NewTextHandler(&log, nil)) })
+		if !strings.Contains(log.String(), "the anchor's volume hangs") {
+			t.Errorf("it has logged: %s", &log)
+		}
 		if took := time.Since(began); took > 5*time.Second || !strings.Contains(fmt.Sprint(err), "the anchor cannot be written") {
 			t.Errorf("it stopped after %v, with %v", took, err)
 		}
 		if time.Sleep(time.Hour); string(must(os.ReadFile(filepath.Join(dir, anchor.FileName)))) != string(before) {
 			t.Error("it has written its anchor after it stopped")
 		}
+	})
+}
+
+func TestAnAnchorWithADamagedHalfProvesNoDisk(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		n := newHosts(t, 1)
+		path := filepath.Join(n.adopt(0), anchor.FileName)
+		n.stop(0)
+		file := must(os.ReadFile(path))
+		clear(file[:len(file)/2])
+		n.check(os.WriteFile(path, file, 0o600))
+		n.start(0)
+		n.expectStatus(0, "asks for an order", func(s api.Status) bool { return strings.Contains(s.Reason, "this is a cold start") })
 	})
 }
 
