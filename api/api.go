@@ -85,6 +85,8 @@ type Status struct {
 	Lane chain.Validator `json:"lane"`
 	// Voting says that a validator has caught up and takes part in the vote.
 	Voting bool `json:"voting"`
+	// AwaitsNote says that a validator does not know what its key has pledged, and waits for the others to vouch for its chain. None of them should stop meanwhile.
+	AwaitsNote bool `json:"awaits_note,omitzero"`
 	// WaitingFor lists the validators that are out of touch, while this one may not vote without hearing from more of them.
 	WaitingFor []int `json:"waiting_for,omitempty"`
 	// Upstream is whom a read node follows.

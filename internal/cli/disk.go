@@ -1,10 +1,12 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"io"
 
 	"kestrel/internal/node/validator"
+	"kestrel/internal/transport"
 )
 
 type diskCommand struct {
@@ -12,14 +14,21 @@ type diskCommand struct {
 }
 
 type diskRetireCommand struct {
-	Data string `required:"" placeholder:"DIR" help:"The stopped validator's data folder."`
+	Data       string `required:"" placeholder:"DIR" help:"The stopped validator's data folder."`
+	EndSealing bool   `help:"Go on even if too few other validators are running for this one to seal again."`
 }
 
 func (*diskRetireCommand) Help() string {
-	return "No data is removed. If a validator is started on this folder again, it treats the folder as an old copy, and catches up before it votes."
+	return "No data is removed. If a validator is started on this folder again, it treats the folder as an old copy, and catches up before it votes. " +
+		"One without an anchor also loses its note of what it has pledged, so the command refuses unless over two thirds of the validators are running."
 }
 
-func (c *diskRetireCommand) Run(out io.Writer) error {
+func (c *diskRetireCommand) Run(ctx context.Context, out io.Writer) error {
+	if !c.EndSealing {
+		if err := validator.CheckRetirement(ctx, c.Data, transport.OS{}); err != nil {
+			return fmt.Errorf("%w. Nothing was changed. Start the others, or adopt an anchor and move that: see docs/anchors.md. To go on anyway, add --end-sealing", err)
+		}
+	}
 	if err := validator.RetireDisk(c.Data); err != nil {
 		return err
 	}

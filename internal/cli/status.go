@@ -25,7 +25,8 @@ type statusCommand struct {
 }
 
 func (*statusCommand) Help() string {
-	return "It asks every node named by --node, and exits with 6 unless all of them are current, and serve the same chain."
+	return "It asks every node named by --node, and exits with 6 unless all of them are current, and serve the same chain. " +
+		"It also does while a validator that has lost its note waits to seal again, since no other should be stopped until then."
 }
 
 // A nodeReport has either an Error or all the rest.
@@ -61,10 +62,14 @@ func (s *statusCommand) Run(ctx context.Context, out io.Writer) error {
 		return exitError{errors.New("these nodes disagree on how the chain was restarted, so it has forked; see 'A fork' in docs/recovery.md"), exitStale}
 	case err == nil && s.staysBehind(ctx, reports):
 		return exitError{errors.New("some of these nodes are current, but stay in different epochs, so the chain has forked. Stop those in the earlier epoch: they may run on old backups"), exitStale}
-	case err != nil || unwell == 0:
+	case err != nil:
 		return err
+	case unwell > 0:
+		return exitError{fmt.Errorf("not current: %d of %d nodes", unwell, len(reports)), exitStale}
+	case slices.ContainsFunc(reports, func(r nodeReport) bool { return r.AwaitsNote }):
+		return exitError{errors.New("a validator waits for the others to vouch for it, so keep them all running; see 'Lost disks' in docs/seals.md"), exitStale}
 	}
-	return exitError{fmt.Errorf("not current: %d of %d nodes", unwell, len(reports)), exitStale}
+	return nil
 }
 
 // staysBehind reports whether a current node lacks an epoch that another has, even after the time in which it would hear of it or become stale.
@@ -127,6 +132,8 @@ func (r *nodeReport) row() string {
 		}
 		if !r.Voting {
 			state = append(state, "not voting")
+		} else if r.AwaitsNote {
+			state = append(state, "waits to seal again")
 		}
 	} else if r.Upstream != "" {
 		state = append(state, "follows "+r.Upstream)

@@ -17,6 +17,12 @@ func TestStatusFailsForNodesOfDifferentChains(t *testing.T) {
 	w.expectOf([]string{"status", "--node", w.Nodes[0].URL + "," + other.Nodes[0].URL}, exitStale, "current.*current")
 }
 
+func TestStatusFailsWhileAValidatorAwaitsItsNote(t *testing.T) {
+	w := newWallet(t)
+	w.Nodes[0].SetAwaitsNote(true)
+	w.expect("status", exitStale, "current")
+}
+
 func TestANodeWhoseDataIsAFileIsNotStartedAgain(t *testing.T) {
 	t.Chdir(t.TempDir())
 	key := chain.NewKey([32]byte{1}).Public()

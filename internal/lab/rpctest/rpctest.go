@@ -266,6 +266,13 @@ func (n *Node) SetSlow(slow bool) {
 	n.health.Slow = slow
 }
 
+// SetAwaitsNote has the node say that it waits to be vouched for.
+func (n *Node) SetAwaitsNote(awaits bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.health.AwaitsNote = awaits
+}
+
 // SetKeys makes the node report that it votes with one key, and has loaded another unless that is nil.
 func (n *Node) SetKeys(key chain.PublicKey, next *chain.PublicKey) {
 	n.mu.Lock()

@@ -34,9 +34,10 @@ type Health struct {
 	Slow bool
 	// CurrentFor is how long the node expects to stay current without news, or zero if it cannot say.
 	CurrentFor time.Duration
-	// Lane, Voting, WaitingFor and Upstream are as in api.Status.
+	// Lane, Voting, AwaitsNote, WaitingFor and Upstream are as in api.Status.
 	Lane       chain.Validator
 	Voting     bool
+	AwaitsNote bool
 	WaitingFor []int
 	Upstream   string
 	// Key and NextKey are as in api.Status.

@@ -107,7 +107,7 @@ func (c *call) status(*struct{}) *api.Error {
 		Role: c.server.Role, Build: build, Lane: offeredLane(network, health.Lane), Voting: health.Voting, Upstream: health.Upstream, Reason: health.Reason,
 		Proposer: tips.Shown.Proposer(), NextProposer: tips.Shown.Next, Slot: tips.Shown.Slot,
 		Locked: tips.Locked.Position(), Final: tips.Final.Position(), Oldest: tips.Oldest, Fork: health.Fork, WaitingFor: health.WaitingFor,
-		Epoch: network.Epoch, Restart: lastRestart(network), Key: health.Key, NextKey: health.NextKey,
+		Epoch: network.Epoch, Restart: lastRestart(network), Key: health.Key, NextKey: health.NextKey, AwaitsNote: health.AwaitsNote,
 		AsOf: c.asOf(tips.Shown.Position()),
 	}))
 }

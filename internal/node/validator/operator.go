@@ -56,8 +56,12 @@ func removeIfPresent(path string) error {
 // serveOperator logs what needs an operator's attention, and takes the order to resume the chain.
 func (n *node) serveOperator(ctx context.Context) {
 	waitWarning, callWarning, skewWarning := reminder{after: firstWarning}, reminder{after: firstWarning}, reminder{}
-	for wait.For(ctx, operatorPoll) {
+	var listed *chain.Network
+	for running := true; running; running = wait.For(ctx, operatorPoll) {
 		view, now := *n.currentView(), n.steady()
+		if network := n.replica.Network(); network != listed && n.listVouchers(network) == nil { // A full disk is reported elsewhere.
+			listed = network
+		}
 		if waitWarning.due(now, view.Wait.Waiting()) {
 			n.Log.Warn(view.Wait.Describe(n.replica.Network()))
 		}

@@ -376,7 +376,7 @@ func (n *node) Health() rpc.Health {
 		return rpc.Health{Stale: true, Reason: cmp.Or(seat.whyNone, "starting"), NextKey: seat.next}
 	}
 	view, network := n.currentView(), n.replica.Network()
-	health := rpc.Health{CaughtUp: view.Voting, Voting: view.Voting && !view.DiskStuck, Lane: n.self, Key: seat.key, NextKey: seat.next}
+	health := rpc.Health{CaughtUp: view.Voting, Voting: view.Voting && !view.DiskStuck, Lane: n.self, Key: seat.key, NextKey: seat.next, AwaitsNote: n.awaitsNote()}
 	health.Stale, health.Slow = n.coarse() >= view.FreshUntil || view.DiskStuck, view.Slow
 	switch {
 	case !health.Stale:
