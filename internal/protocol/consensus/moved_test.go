@@ -247,6 +247,23 @@ func (c *cluster) removeLast() {
 	c.untilEpoch(1)
 }
 
+// Validator 1 alone hears a majority, and cannot vote until the other two do.
+func TestAMajorityWithAnchorsRestartsAcrossACutLink(t *testing.T) {
+	t.Parallel()
+	for _, restarted := range [][]int{{0, 1, 2}, {0, 1}} {
+		c := anchoredCluster(t, 5)
+		c.nodes[3].dead, c.nodes[4].dead = true, true
+		c.cutLinks([]chain.Validator{0, 2})
+		c.expectProgress(c.nodes[1])
+		for _, v := range restarted {
+			c.restart(c.nodes[v])
+		}
+		c.expectProgress(c.nodes[1])
+		c.lose = nil
+		c.expectProgress()
+	}
+}
+
 // Without an anchor, its one witness could not rule out that another machine has had the seat meanwhile.
 func TestAValidatorWithAnAnchorRejoinsBehindACutLink(t *testing.T) {
 	t.Parallel()

@@ -22,14 +22,14 @@ func outrunsDisk(log *chainlog.Log) bool {
 	return log.Raft.Last().Term.Round()+1 > log.Durable().Term.Round()+unsyncedRounds
 }
 
-// A cutLink times how long a validator with too few witnesses has heard one that votes, and is in touch with a majority.
+// A cutLink times how long a validator with too few witnesses has heard one that votes or has found its fence, and is in touch with a majority.
 // That one's round is the chain's, near enough, and the chain may need this validator although it hears no majority itself.
 type cutLink struct{ since time.Duration }
 
 // outlasts is called at each step, and reports whether that has lasted cutPatience.
 func (c *cutLink) outlasts(now time.Duration, detector *health.Detector, witnesses iter.Seq2[chain.Validator, *State]) bool {
 	for v, s := range witnesses {
-		if s.CanVote() && detector.Peers[v].HearsMajority() {
+		if (s.CanVote() || s.Fence != 0 && !s.DiskStuck) && detector.Peers[v].HearsMajority() {
 			if c.since == 0 {
 				c.since = now
 			}
