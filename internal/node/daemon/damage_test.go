@@ -267,3 +267,21 @@ func TestAValidatorThatLosesItsArchivesSettingDoesNotPruneByAgeAlone(t *testing.
 		}
 	}
 }
+
+// Release 0.3.0 runs a validator without archives as if AwaitArchives were false, and checks the folder alike.
+func TestOnlyAFolderThatHasHadArchivesAsksForThem(t *testing.T) {
+	s, settings := outlived(t, 7, time.Hour)
+	for i, run := range []struct {
+		awaits, none bool
+		want         error
+	}{{awaits: true, none: true}, {none: true}, {awaits: true}, {awaits: true, none: true}, {none: true, want: replica.ErrPurpose}} {
+		s.options.AwaitArchives, s.options.NoArchives = run.awaits, run.none
+		d, err := Open(settings, s.options, nil)
+		if err == nil {
+			check(t, d.Close())
+		}
+		if !errors.Is(err, run.want) {
+			t.Errorf("start %d gave %v", i, err)
+		}
+	}
+}

@@ -139,6 +139,47 @@ func TestWhenAValidatorMayStartWithoutItsAnchor(t *testing.T) {
 	})
 }
 
+// Release 0.3.0 knows no anchor. It keeps its note in record-dir, and leaves the data folder's mark alone.
+func TestAValidatorThatWentBackFromItsAnchorIsUpgradedAgain(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		n := newHosts(t, 3)
+		note := must(anchor.Read(n.adopt(0))).Chains[0].Note
+		n.stop(0)
+		n.check((&recordFile[seal.Note]{path: n.notePath(0)}).write(note, true))
+		for range 2 {
+			n.check(n.refusal(0, func(c *Config) { c.Anchor, c.Exposed = "", true }))
+		}
+	})
+}
+
+func TestOnlyItsOwnKeysRecordsSpoilAnUnusedAnchor(t *testing.T) {
+	for name, test := range map[string]struct{ ownKey, ownDisk, spoiled bool }{
+		"a former key's":               {},
+		"its own":                      {ownKey: true, spoiled: true},
+		"an earlier build's, and used": {ownDisk: true, spoiled: true},
+	} {
+		memnet.Run(t, name, func(t *testing.T) {
+			n := newHosts(t, 3)
+			n.stopAll()
+			dir, data, key := t.TempDir(), t.TempDir(), n.NewValidatorKey()
+			if test.ownKey {
+				key = n.ValidatorKeys[0]
+			}
+			if test.ownDisk {
+				data = n.members[0].dir
+			}
+			n.check(anchor.Create(dir, key.Public(), true))
+			for range 2 {
+				n.check(n.refusal(0, func(c *Config) { c.Key, c.Join, c.Data, c.Anchor, c.AnchorAnywhere = key, true, data, dir, true }))
+			}
+			a := must(anchor.Open(dir, n.Genesis.Network.ID, key.Public()))
+			if a.Close(); a.State().NeverPledged() == test.spoiled {
+				t.Errorf("the anchor holds %+v", a.State())
+			}
+		})
+	}
+}
+
 func TestAnAnchorThatHangsKeepsNoValidatorFromStopping(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		n := newHosts(t, 1)

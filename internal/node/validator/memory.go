@@ -2,10 +2,11 @@ package validator
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 
+	"kestrel/chain"
 	"kestrel/internal/protocol/chainlog"
-	"kestrel/internal/protocol/seal"
 	"kestrel/internal/protocol/signstate"
 )
 
@@ -20,6 +21,9 @@ func (n *node) recollect() (err error) {
 	notes, replica := &n.sealing.notes, n.daemon.Replica
 	disk, network := chainlog.ReadDisk(n.store, replica.Head().Header.Seq), replica.Network()
 	if err := n.checkAnchorSetting(disk); err != nil {
+		return err
+	}
+	if err := n.claimRecords(disk); err != nil {
 		return err
 	}
 	memory := signstate.Memory{State: signstate.State{Locked: n.progress.read().Locked, Note: notes.read()}, Retired: isRetired(n.Data)}
@@ -39,13 +43,33 @@ func (n *node) recollect() (err error) {
 	return nil
 }
 
+// claimRecords notes whose the host's records are, if it keeps them. Beside an unused anchor it deletes those of a former key, which would pass for a run without that anchor.
+// Earlier builds noted no key, so a disk that has been used must show such a run too.
+func (n *node) claimRecords(disk chainlog.Disk) error {
+	owner := recordFile[chain.PublicKey]{path: recordPath(n.RecordPrefix, n.Genesis.Network.ID, "owner")}
+	if n.anchor == nil {
+		if err := owner.write(n.Key.Public(), true); err != nil {
+			n.Log.Warn(cannotNote, "error", err)
+		}
+		return nil
+	}
+	state, unused := n.anchor.State(), disk.Head == 0 || isRetired(n.Data)
+	if state.Stage != signstate.Fresh || !unused || owner.read() == state.Born {
+		return nil
+	}
+	if err := errors.Join(n.progress.remove(), n.sealing.notes.remove()); err != nil {
+		return fmt.Errorf("record-dir holds a former key's records, and must be writable once more: %w", err)
+	}
+	return nil
+}
+
 // leaveRecords saves in the anchor what the host's records held. Those are no longer kept, so their note must never pass for the whole again.
 func (n *node) leaveRecords() error {
 	if err := n.updateAnchor(n.stop, func(s *signstate.State) { *s = n.recalled.State }); err != nil {
 		return err
 	}
 	n.progress.path = ""
-	if note := n.sealing.notes.read(); note != (seal.Note{}) && !note.Partial {
+	if note := n.sealing.notes.read(); note.IsWhole() {
 		note.Partial = true
 		if err := n.sealing.notes.write(note, true); err != nil {
 			return fmt.Errorf("the anchor replaces a note in record-dir, which must be writable once more: %w", err)

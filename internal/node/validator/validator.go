@@ -164,8 +164,8 @@ func Run(ctx context.Context, config Config) error {
 	defer n.marker.close()
 	// The phase has the validators save their checkpoints one at a time.
 	options := replica.Options{KeepBodies: true, KeepLedgers: true, CheckpointEvery: checkpointEvery, CheckpointPhase: checkpointPhase(network, config.Key.Public())}
-	options.AwaitArchives = config.awaitsArchives()
-	if options.AwaitArchives && len(config.Archives) == 0 {
+	options.AwaitArchives, options.NoArchives = config.awaitsArchives(), len(config.Archives) == 0
+	if options.AwaitArchives && options.NoArchives {
 		config.Log.Warn("not pruning, since without archives this may be the last copy of the history; name some, or set prune-copies = 0")
 	}
 	if _, err := daemon.Open(config.Settings, options, n.load); err != nil {

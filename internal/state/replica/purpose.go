@@ -26,6 +26,7 @@ const (
 	// splitsRow says at whose offer each gap was split.
 	splitsRow
 	// awaitsRow is there if the last node to run on the folder pruned only what an archive held.
+	// A folder that has never had one lacks it, since release 0.3.0 would take it for archives that were removed.
 	awaitsRow
 )
 
@@ -124,7 +125,8 @@ func (r *Writer) recordPurpose() error {
 	}
 	r.store.Put(store.Purpose, purposeRow, now.encode())
 	r.markPurpose(archiveRow, r.options.WantBodies)
-	r.markPurpose(awaitsRow, r.options.AwaitArchives)
+	named := !r.options.NoArchives || r.store.Has(store.Purpose, awaitsRow)
+	r.markPurpose(awaitsRow, r.options.AwaitArchives && named)
 	return nil
 }
 

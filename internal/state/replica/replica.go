@@ -49,6 +49,8 @@ type Options struct {
 	RetainBodies uint64
 	// AwaitArchives has pruning spare all that SetArchived has not released.
 	AwaitArchives bool
+	// NoArchives says that it does so although none is named.
+	NoArchives bool
 	// KeepBodies says that the node means to hold the sub-blocks, as validators and archives do.
 	KeepBodies bool
 	// WantBodies lists each partial block that is locked before TakeBodies as one whose sub-blocks are yet to be fetched. It is for an archive, whose stream has only receipts.
