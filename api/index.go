@@ -38,14 +38,10 @@ type IndexScope struct {
 	Share    *Share          `json:"share,omitempty"`
 	// Spread are in no share. Each share has its part of their payments: those with its own accounts.
 	Spread []chain.Address `json:"spread,omitempty"`
-	// Home is the keeper of the home whose accounts it holds, each while that is a member.
-	Home chain.Address `json:"home,omitzero"`
 }
 
 // IsAll reports whether the scope is all accounts.
-func (s *IndexScope) IsAll() bool {
-	return len(s.Accounts) == 0 && s.Share == nil && s.Home == chain.Address{}
-}
+func (s *IndexScope) IsAll() bool { return len(s.Accounts) == 0 && s.Share == nil }
 
 // IndexStatus describes an index.
 type IndexStatus struct {

@@ -18,8 +18,6 @@ const (
 	WebhookUnfrozen = "account.unfrozen" // one of its cases was closed
 	// WebhookPartReceived says that the account got a part of a payment to another payee, such as a fee.
 	WebhookPartReceived = "payment.part_received"
-	// WebhookLeftHome says that the account has left the index's home, so that no later payment is announced.
-	WebhookLeftHome = "account.left_home"
 	// WebhookRecheck tells an endpoint for provisional payments that the index has started or been restored, and so may have forgotten what it has announced.
 	WebhookRecheck = "provisional.recheck"
 )

@@ -275,16 +275,6 @@ func (p *Parent) pathOf(ctx context.Context, seq uint64) (kept *chain.Ancestor, 
 	return kept, err
 }
 
-// Call asks one of the ended chain's nodes after another, until check accepts the result.
-func (p *Parent) Call(ctx context.Context, method string, params, result any, check func() error) error {
-	return p.eachNode(ctx, func(nodes *pool, l *link) error {
-		if err := nodes.followUp(ctx, l, briefly, method, params, result); err != nil {
-			return err
-		}
-		return check()
-	})
-}
-
 // Follow yields the events of the type partial from params.FromSeq up to the base, and ends there, or with an error if no node has them.
 // With it a subscriber reads what it has missed, before it follows the successor from seq 1. Like all events, they are a node's word.
 func (p *Parent) Follow(ctx context.Context, params api.SubscribeParams) iter.Seq2[api.Event, error] {

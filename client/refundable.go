@@ -100,7 +100,7 @@ func (r *refundable) checkHeld(ctx context.Context, status *api.IndexStatus, asO
 	return err
 }
 
-// heldSince fails unless the index shows an account. A newcomer to a home is held for less long than the rest.
+// heldSince fails unless the index shows an account.
 func (r *refundable) heldSince(ctx context.Context, status *api.IndexStatus, account chain.Address) (api.Timestamp, error) {
 	if !status.Limited && status.Scope.IsAll() {
 		return 0, nil

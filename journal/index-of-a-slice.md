@@ -2,6 +2,9 @@
 
 > Area: clients. An index of a home asks for each slice and checks it. Shares divide a fee account by the other end of each payment. A settlement covers any span.
 
+**The index of a home is removed,** with `kestrel_slice`, before any release had it. An independent test found three faults in its first hour: it stopped for good after a short outage in which its read node restarted, it announced a leaver's later payments,
+and it never announced a leaver's paid request. The commit 41c14f0e has the code. Shares and settlements stay.
+
 **The problem.** One index stores [59,000 to 93,000](index-intake.md) retail payments a second, which is less than the chain makes. Shares by address did not divide that: the share with the fee account held 84 to 87% of all payments.
 And a processor's index had to name its accounts, of which a node filters at most 10,000, and believe that it was sent all.
 

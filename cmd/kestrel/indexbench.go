@@ -102,7 +102,6 @@ type indexVerifyCommand struct {
 	Share    uint32          `help:"Which share of the accounts it holds, counted from 0."`
 	Of       uint32          `default:"1" help:"How many shares there are."`
 	Spread   []chain.Address `help:"The accounts that are spread over all shares."`
-	Home     chain.Address   `help:"The keeper of the home that it holds."`
 	cli.ClientFlags
 }
 
@@ -124,7 +123,7 @@ func (c *indexVerifyCommand) Run(ctx context.Context, out io.Writer) error {
 		return err
 	}
 	defer node.Close()
-	report, err := indexbench.Verify(ctx, db, node, indexbench.Scope{Share: api.Share{Index: c.Share, Of: c.Of}, Spread: c.Spread, Home: c.Home})
+	report, err := indexbench.Verify(ctx, db, node, indexbench.Scope{Share: api.Share{Index: c.Share, Of: c.Of}, Spread: c.Spread})
 	if err != nil {
 		return err
 	}

@@ -177,7 +177,12 @@ func (s *settlementCommand) Run(ctx context.Context, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	report, err := whileBehind(ctx, booksPatience, func() (api.Settlement, error) { return index.SettlementBetween(ctx, p.start, p.end) })
+	report, err := whileBehind(ctx, booksPatience, func() (api.Settlement, error) {
+		if s.Month != "" {
+			return index.Settlement(ctx, s.Month, s.TZ)
+		}
+		return index.SettlementBetween(ctx, p.start, p.end)
+	})
 	if err != nil {
 		return explainIndex(err)
 	}
@@ -207,7 +212,7 @@ func describeParties(parties []api.Party) (text string) {
 		if !isIssuer || p.Fees.Count+p.FeesRefunded.Count > 0 {
 			fees = append(fees, row(p.Fees, p.FeesRefunded, p.Name))
 		}
-		if len(p.Flows) > 0 || p.Position.Sign() != 0 {
+		if p.Position != nil && (len(p.Flows) > 0 || p.Position.Sign() != 0) {
 			positions = append(positions, []any{p.Name, formatSum(&p.Position.Int)})
 		}
 		for _, f := range p.Flows {

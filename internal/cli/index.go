@@ -23,7 +23,6 @@ import (
 	"kestrel/internal/index/database"
 	"kestrel/internal/index/webhook"
 	"kestrel/internal/state/keyfile"
-	"kestrel/internal/state/slicing"
 	"kestrel/internal/textfile"
 	"kestrel/internal/version"
 	"kestrel/web"
@@ -37,11 +36,10 @@ type indexCommand struct {
 	// SkipPast makes a new index ready at once. It is off because the index then cannot answer for earlier payments.
 	// Set it if your accounts have none, or no node has kept them: journal/off-by-default.md.
 	SkipPast bool `help:"Start a new database at the present, and not at the genesis."`
-	// Accounts, Share and Home make the database smaller and its writes fewer. They are off because the index then cannot answer for other accounts.
+	// Accounts and Share make the database smaller and its writes fewer. They are off because the index then cannot answer for other accounts.
 	// Set one for a single firm's shops, or where one database cannot keep up: journal/index-exactly-once.md.
 	Accounts []chain.Address `xor:"scope" placeholder:"ADDRESS" help:"Hold only these accounts' payments (default: all)."`
 	Share    *share          `xor:"scope" placeholder:"I/N" help:"Hold only share I of N of all accounts, counted from 0."`
-	Home     *chain.Address  `xor:"scope" placeholder:"KEEPER" help:"Hold only the members of this keeper's home."`
 	// Spread evens out the shares. It is off because no one index can then answer for such an account.
 	// Name any account that most payments pay: journal/index-of-a-slice.md.
 	Spread []chain.Address `placeholder:"ADDRESS" help:"With --share: divide these accounts' payments among all shares, as for a fee account. Give every share the same list."`
@@ -78,11 +76,6 @@ func (c *indexCommand) Run(ctx context.Context) error {
 		return wrongSettings(err)
 	}
 	scope := api.IndexScope{Accounts: c.Accounts, Share: (*api.Share)(c.Share), Spread: c.Spread}
-	if c.Home != nil {
-		if scope.Home = *c.Home; !slicing.Home(scope.Home).IsHome() {
-			return wrongSettings(errors.New("--home: no keeper has that address"))
-		}
-	}
 	nodeToken, err := c.token()
 	if err != nil {
 		return wrongSettings(err)

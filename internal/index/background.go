@@ -82,7 +82,7 @@ func (t task) repeat(ctx context.Context, pause, timeout time.Duration, failures
 func tidy(ctx context.Context, config Config, db *database.DB, scope database.Scope, fresh *freshness, failures *taskFailures) {
 	tasks := []task{
 		{"look for restored endpoints", func(ctx context.Context) (bool, error) { return false, db.NoticeEndpoints(ctx) }},
-		{"serve every group", func(ctx context.Context) (bool, error) { return false, db.CheckGroups(ctx, scope) }},
+		{"serve every group", func(context.Context) (bool, error) { return false, scope.CheckGroups(config.Groups.All()...) }},
 		{"save totals", db.SaveTotals},
 		{"delete dropped payments", db.Sweep},
 		{"delete dropped totals", db.SweepTotals},

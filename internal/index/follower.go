@@ -46,8 +46,6 @@ type follower struct {
 	webhooks  *webhook.Dispatcher
 	failures  taskFailures
 	watchdog  *wait.Watchdog
-	// home is nil unless the scope is one.
-	home *homeFeed
 	// nodes is nil until one of them has answered.
 	nodes atomic.Pointer[client.Client]
 	// held has the conflict. Whoever changes or saves that takes it out meanwhile.
@@ -142,7 +140,7 @@ func (f *follower) run(ctx context.Context) error {
 	watchers.Go(func() { f.watchRestarts(ctx, nodes) })
 	return f.persist(ctx, func(ctx context.Context) error {
 		for {
-			if err := f.follow(ctx, nodes); !errors.Is(err, errOldSubscription) && !errors.Is(err, errOtherFeed) {
+			if err := f.follow(ctx, nodes); !errors.Is(err, errOldSubscription) {
 				return err
 			}
 		}
@@ -230,13 +228,8 @@ func (f *follower) follow(ctx context.Context, nodes *client.Client) error {
 	}
 
 	events := make(chan api.Event, 64)
-	complete, subscription := events, f.subscription(&progress, nodes.Network().Protocol)
 	group, ctx := errgroup.WithContext(ctx)
-	if f.home != nil {
-		complete, subscription.NoReceipts = make(chan api.Event, cap(events)), f.home.whole == nil
-		group.Go(func() error { return f.home.fill(ctx, f.home.cutsOf(nodes), events, complete) })
-	}
-	group.Go(func() error { return f.write(ctx, writer, complete) })
+	group.Go(func() error { return f.write(ctx, writer, events) })
 	seals := make(sealWatch, 1)
 	group.Go(func() error {
 		return seals.run(ctx, nodes, f.db.UnsealedUpTo, events, func(err error) { f.failures.report("verify the latest seal", err, f.config.Log) })
@@ -245,7 +238,7 @@ func (f *follower) follow(ctx context.Context, nodes *client.Client) error {
 		known := nodes.Network() // before the event was judged
 		silences := f.freshness.endedSilences()
 		f.expectVisit()
-		for event, err := range nodes.Follow(ctx, subscription) {
+		for event, err := range nodes.Follow(ctx, f.subscription(&progress, known.Protocol)) {
 			if err == nil && f.freshness.endedSilences() != silences {
 				return errOldSubscription
 			}
@@ -268,10 +261,7 @@ func (f *follower) follow(ctx context.Context, nodes *client.Client) error {
 		}
 		return client.ErrClosed
 	})
-	if err = group.Wait(); f.home != nil {
-		return f.home.explain(err)
-	}
-	return err
+	return group.Wait()
 }
 
 // subscription asks for at least the receipts in scope. Before version 5 a node may be of a
@@ -314,9 +304,6 @@ func (f *follower) writeBatch(ctx context.Context, writer *database.Writer, batc
 		err = f.apply(ctx, writer, batch)
 	} else {
 		err = f.saveEdits(ctx, writer)
-	}
-	if err == nil {
-		err = f.learnMembers(ctx, writer)
 	}
 	if err == nil {
 		f.freshness.advance(writer.Progress())

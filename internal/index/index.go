@@ -2,7 +2,7 @@
 // It follows read nodes into an SQL database, serves that over HTTP, and sends webhooks. docs/index.md describes it.
 //
 // This package owns the following, and wires the parts: package database holds the rows, httpapi
-// answers the queries, and webhook delivers the messages. It reaches nodes only through the public client.
+// answers the queries, and webhook delivers the messages. It uses nodes only through the public client.
 package index
 
 import (
@@ -107,9 +107,6 @@ func Run(ctx context.Context, config Config) error {
 	watchdog := new(wait.Watchdog)
 	follow := &follower{config: config, watchdog: watchdog, db: db, scope: scope, freshness: fresh, note: &conflictNote{path: config.ConflictFile, log: config.Log}}
 	defer follow.note.flush()
-	if scope.IsHome() {
-		follow.home = &homeFeed{keeper: config.Scope.Home}
-	}
 	webhooks := webhook.NewDispatcher(webhook.Config{
 		DB: db, Access: config.Access, Groups: config.Groups, Guard: config.Guard, Dialer: config.WebhookDialer, Backoff: config.Backoff, Log: config.Log, Metrics: metrics, Watchdog: watchdog,
 		Current:     func() bool { return !fresh.Health().At(chain.Provisional).Stale },

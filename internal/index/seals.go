@@ -31,8 +31,10 @@ func (w sealWatch) pass(ctx context.Context, event api.Event, events chan<- api.
 	if event.Type == database.EventSealed {
 		return errors.New("a node has called a block sealed, without a proof")
 	}
-	if err := send(ctx, events, event); err != nil {
-		return err
+	select {
+	case events <- event:
+	case <-ctx.Done():
+		return ctx.Err()
 	}
 	if event.Type == api.EventFinal {
 		select {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kestrel/api"
+	"kestrel/chain"
 	"kestrel/internal/access"
 	"kestrel/internal/index"
 )
@@ -29,7 +30,7 @@ func TestThePositionsOfAnySpanAreThoseOfTheLedgerAndCancelOut(t *testing.T) {
 			owed := int64(b.owned[last][restaurant] + b.owned[last][waiter] - b.owned[first][restaurant] - b.owned[first][waiter])
 			for _, p := range report.Parties {
 				if want := map[bool]int64{true: owed, false: -owed}[p.Name == "other"]; p.Position.Int64() != want || !report.Complete {
-					t.Errorf("from block %d to %d, the position of %s is %v, not %d", first, last, p.Name, &p.Position, want)
+					t.Errorf("from block %d to %d, the position of %s is %v, not %d", first, last, p.Name, p.Position, want)
 				}
 			}
 			if issued := last > first+4; len(report.Parties) < 2 || issued && len(report.Parties) != 3 {
@@ -81,5 +82,25 @@ func TestASettlementLeavesOutNoGroupThatWasFaultyAtTheStart(t *testing.T) {
 			report, _ := settle()
 			return len(report.Parties) >= 2
 		})
+	})
+}
+
+func TestTheIssuersOfOneBankShareItsPosition(t *testing.T) {
+	onSQLite(t, func(t *testing.T, f *fixture) {
+		b := newFirm(f)
+		b.setGroup("bank", stranger, waiter, guest)
+		b.setGroup("other", restaurant)
+		b.note(f.node.FinalizeActs(f.Act(0, &chain.SetCap{Issuer: f.Address(waiter), Cap: chain.Unit})).Header)
+		for issuer, amount := range map[int]chain.Amount{stranger: 500, waiter: 300} {
+			f.node.FinalizeActs(f.Act(0, &chain.Issue{Issuer: f.Address(issuer), To: f.Address(guest), Amount: amount}, f.AccountKeys[issuer]))
+		}
+		b.note(f.node.Finalize(f.Purchase(guest, restaurant, 40)).Header)
+		x := f.start(b.withGroups).catchUp().client(token)
+		report := patiently(t, func() (api.Settlement, error) { return x.SettlementBetween(t.Context(), b.times[1], b.times[2]) })
+		for _, p := range report.Parties {
+			if want := map[bool]int64{true: 40, false: -40}[p.Name == "other"]; p.Position.Int64() != want || len(report.Parties) != 4 {
+				t.Errorf("of %d parties, the position of %s is %v", len(report.Parties), p.Name, p.Position)
+			}
+		}
 	})
 }

@@ -5,7 +5,6 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"iter"
 	"slices"
 
 	"kestrel/api"
@@ -107,21 +106,17 @@ func (f *follower) adopt(ctx context.Context, writer *database.Writer, parent *c
 	if kept.Seq > origin.Seq || !beginsLater {
 		rest := f.subscription(&p, chain.FirstProtocol)
 		rest.Cursor, rest.FromSeq = "", p.OwnSeq(kept.Seq)+1
-		events := parent.Follow(ctx, rest)
-		if f.home != nil {
-			events = f.home.followParent(ctx, parent, rest)
-		}
-		if err := catchUp(ctx, writer, parent, events); err != nil {
+		if err := catchUp(ctx, writer, parent, rest); err != nil {
 			return err
 		}
 	}
 	return writer.Adopt(ctx, parent.End().Successor, &parent.Base)
 }
 
-func catchUp(ctx context.Context, writer *database.Writer, parent *client.Parent, events iter.Seq2[api.Event, error]) error {
+func catchUp(ctx context.Context, writer *database.Writer, parent *client.Parent, rest api.SubscribeParams) error {
 	var batch []api.Event
 	var rows int
-	for event, err := range events {
+	for event, err := range parent.Follow(ctx, rest) {
 		if err != nil {
 			return err
 		}

@@ -19,8 +19,8 @@ export const known = { currency: "", limited: false, accounts: [], someAccounts:
 
 export async function askStatus() {
   const status = await ask("status");
-  const { currency = "", limited = false, scope: { accounts = [], share, home }, as_of: { since } } = status;
-  Object.assign(known, { currency, limited, accounts, someAccounts: limited || accounts.length > 0 || Boolean(share || home), since, heard: true });
+  const { currency = "", limited = false, scope: { accounts = [], share }, as_of: { since } } = status;
+  Object.assign(known, { currency, limited, accounts, someAccounts: limited || accounts.length > 0 || Boolean(share), since, heard: true });
   return status;
 }
 

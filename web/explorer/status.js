@@ -61,12 +61,11 @@ export class StatusLine {
   }
 }
 
-function describeCoverage({ chain_id, limited, scope: { accounts, share, home }, as_of: { since } }) {
+function describeCoverage({ chain_id, limited, scope: { accounts, share }, as_of: { since } }) {
   // The status does not name the members of a token's groups.
   if (limited) return `Your token shows only the payments of its own accounts${since ? ` since ${formatTime(since)}` : ""}, on chain ${chain_id}.`;
   let whose = "all accounts";
   if (accounts) whose = `only ${plural(accounts.length, "account")}`;
   if (share) whose = `only share ${share.index} of ${count(share.of)} of the accounts`;
-  if (home) whose = `only the members of the home of ${home}`;
   return `This index holds the payments of ${whose}${since ? ` since ${formatTime(since)}` : ""}, on chain ${chain_id}.`;
 }

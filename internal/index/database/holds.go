@@ -44,22 +44,14 @@ func (v *View) HoldSteps(ctx context.Context, holds []chain.ID, before Position)
 }
 
 // AddHoldStatus sets Hold in each payment that has placed one, by the steps before a position.
-// It leaves it nil if both accounts have left the index's home while the hold was open.
 func (v *View) AddHoldStatus(ctx context.Context, payments []api.IndexedPayment, before Position) error {
-	holds := map[chain.ID]*api.IndexedPayment{}
+	statuses := map[chain.ID]*api.HoldStatus{}
 	var ids []chain.ID
 	for i := range payments {
 		if p := &payments[i]; p.IsHold() && p.Outcome == chain.Paid {
 			p.Hold = openHold(&p.Purchase)
-			holds[p.ID], ids = p, append(ids, p.ID)
+			statuses[p.ID], ids = p.Hold, append(ids, p.ID)
 		}
-	}
-	if len(ids) == 0 {
-		return nil
-	}
-	seen, err := v.holdsSeen(ctx, payments)
-	if err != nil {
-		return err
 	}
 	for some := range slices.Chunk(ids, originalsPerQuery) {
 		steps, err := v.HoldSteps(ctx, some, before)
@@ -67,17 +59,11 @@ func (v *View) AddHoldStatus(ctx context.Context, payments []api.IndexedPayment,
 			return err
 		}
 		for i := range steps {
-			if hold := holds[steps[i].Capture().Hold]; steps[i].Seq <= seen(hold).last {
-				takeStep(hold.Hold, &steps[i].Purchase)
-			}
+			takeStep(statuses[steps[i].Capture().Hold], &steps[i].Purchase)
 		}
 	}
-	for _, hold := range holds {
-		switch status := hold.Hold; {
-		case status.State != api.HoldOpen:
-		case seen(hold).until < api.TimeOf(status.Until.LastSlot()+1):
-			hold.Hold = nil
-		case !v.FinalTime.Time().Before(status.Until.Time()):
+	for _, status := range statuses {
+		if status.State == api.HoldOpen && !v.FinalTime.Time().Before(status.Until.Time()) {
 			closeHold(status, api.HoldExpired)
 		}
 	}

@@ -47,34 +47,20 @@ func (o *outbox) refresh(ctx context.Context, tx transaction, version uint64, p 
 }
 
 // announce adds a message for each endpoint that a receipt concerns. count is the latest sequence number.
-func (o *outbox) announce(about *entry, isHeld func(chain.Address) bool, count *uint64) {
+func (o *outbox) announce(about *entry, count *uint64) {
 	if about.Outcome != chain.Paid || len(o.audience.of)+len(o.audience.former) == 0 {
 		return
 	}
 	for account := range accountsOf(about.parties) {
 		for _, e := range o.audience.at(account, about.Receipt) {
-			if isHeld(account) {
-				o.tell(e, account, about.Receipt, about.trueRefund, count)
-			}
+			o.tell(e, account, about.Receipt, about.trueRefund, count)
 		}
 	}
 }
 
-// announceLeaving tells an account's endpoints why they hear no more.
-func (o *outbox) announceLeaving(account chain.Address, move *api.Receipt, count *uint64) {
-	for _, e := range o.audience.at(account, move) {
-		o.tellAs(api.WebhookLeftHome, ^chain.Amount(0), e, account, move, false, count)
-	}
-}
-
-// tell adds the message about a paid payment, if there is one for an account.
+// tell adds the message about a paid payment, if there is one for an account, and the endpoint was there for it by then.
 func (o *outbox) tell(e *Endpoint, account chain.Address, r *api.Receipt, isRefund bool, count *uint64) {
 	kind, moved := webhookFor(account, r)
-	o.tellAs(kind, moved, e, account, r, isRefund, count)
-}
-
-// tellAs adds a message of a type, if the endpoint was there for the account by then.
-func (o *outbox) tellAs(kind string, moved chain.Amount, e *Endpoint, account chain.Address, r *api.Receipt, isRefund bool, count *uint64) {
 	if kind == "" || !e.Added.precedes(o.numbering, r) || !e.joined.precedes(o.numbering, r) {
 		return
 	}

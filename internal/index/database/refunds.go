@@ -63,7 +63,7 @@ func (w *Writer) loadOriginals(ctx context.Context, tx transaction, events []api
 	named := map[chain.ID]*chain.Receipt{}
 	for i := 0; i < len(events) && events[i].Type != api.EventRevoked; i++ {
 		for j := range events[i].Receipts {
-			if r := &events[i].Receipts[j]; r.IsRefund() && (w.household != nil || w.keeps(r, w.scope.partiesOf(r))) {
+			if r := &events[i].Receipts[j]; r.IsRefund() && w.scope.keeps(r, w.scope.partiesOf(r)) {
 				named[r.Refunds] = nil
 			}
 		}

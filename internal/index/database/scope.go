@@ -19,16 +19,14 @@ type Scope struct {
 	share    *api.Share
 	// spread are in no share. Each of their payments lies in the share of its other end, and so does a refund of it.
 	spread []chain.Address
-	// home, unless it is zero, narrows the scope to each account's residences.
-	home chain.Address
 }
 
 // NewScope checks a description of a scope.
 func NewScope(described api.IndexScope) (Scope, error) {
-	s := Scope{share: described.Share, spread: described.Spread, home: described.Home}
+	s := Scope{share: described.Share, spread: described.Spread}
 	switch {
-	case s.share != nil && len(described.Accounts) > 0, s.IsHome() && (s.share != nil || len(described.Accounts) > 0):
-		return Scope{}, errors.New("an index holds only one of some accounts, a share and a home")
+	case s.share != nil && len(described.Accounts) > 0:
+		return Scope{}, errors.New("an index holds some accounts or a share, not both")
 	case s.share != nil && s.share.Index >= s.share.Of:
 		return Scope{}, fmt.Errorf("shares are counted from 0, so there is no share %d of %d", s.share.Index, s.share.Of)
 	case len(s.spread) > 0 && s.share == nil, len(s.spread) > api.MaxSpread, s.Spreads(chain.Address{}):
@@ -43,15 +41,12 @@ func NewScope(described api.IndexScope) (Scope, error) {
 }
 
 // All reports whether the scope is all accounts.
-func (s Scope) All() bool { return s.accounts == nil && s.share == nil && !s.IsHome() }
-
-// IsHome reports whether accounts come and go.
-func (s Scope) IsHome() bool { return s.home != chain.Address{} }
+func (s Scope) All() bool { return s.accounts == nil && s.share == nil }
 
 // Spreads reports whether each share has only a part of the account's payments.
 func (s Scope) Spreads(account chain.Address) bool { return slices.Contains(s.spread, account) }
 
-// Holds reports whether the account is in the scope. A home may hold any, and [View.Narrow] says when it does.
+// Holds reports whether the account is in the scope.
 func (s Scope) Holds(account chain.Address) bool {
 	if s.share != nil {
 		return s.inShare(account) && !s.Spreads(account)
@@ -71,6 +66,16 @@ func (s Scope) CheckGroups(groups ...*access.Group) error {
 		}
 	}
 	return nil
+}
+
+// MayLackRefundsOf reports whether a payment has a part of which the scope holds neither end, and so no refund.
+func (s Scope) MayLackRefundsOf(r *chain.Receipt) bool {
+	return r.Outcome == chain.Paid && r.HasLeg(func(leg chain.Posting) bool { return leg.Credits() && !s.Holds(leg.From) && !s.Holds(leg.To) })
+}
+
+// keeps reports whether a receipt gets a row. Duplicate and void receipts say nothing about their purchase.
+func (s Scope) keeps(r *api.Receipt, parties []party) bool {
+	return r.Outcome.Settles() && (s.All() || slices.ContainsFunc(parties, func(p party) bool { return s.Holds(p.account) || s.Spreads(p.account) }))
 }
 
 // isLean reports whether keys find only the scope's own accounts. Each key is a write that such a share, built for a whole country, cannot spare.
@@ -101,8 +106,6 @@ func (s Scope) hasOtherEnd(r *api.Receipt, p party) bool {
 // String is the same for equal scopes. The database remembers it.
 func (s Scope) String() string {
 	switch {
-	case s.IsHome():
-		return homePrefix + s.home.String()
 	case len(s.spread) > 0:
 		return fmt.Sprintf("share %d/%d, spreading %s", s.share.Index, s.share.Of, listAccounts(slices.Values(s.spread)))
 	case s.share != nil:
@@ -112,8 +115,6 @@ func (s Scope) String() string {
 	}
 	return "all accounts"
 }
-
-const homePrefix = "the home of "
 
 func listAccounts(accounts iter.Seq[chain.Address]) string {
 	var names []string

@@ -110,9 +110,6 @@ func (w *Writer) Adopt(ctx context.Context, successor chain.Hash, base *chain.He
 			return fmt.Errorf("partial block %d is beyond the base", p.Head.Seq)
 		} else if p.Head.Seq < ended.Seq {
 			p.beginAt(ended.Time + 1)
-			if err := w.endResidences(ctx, tx); err != nil {
-				return err
-			}
 		}
 		err := execAll(ctx, tx,
 			[]any{"DELETE FROM lost WHERE EXISTS (SELECT 1 FROM payments p WHERE substr(p.id, 1, 12) = substr(lost.id, 1, 12) AND p.id = lost.id AND outcome = 'paid')"},

@@ -23,11 +23,11 @@ var snapshot = &sql.TxOptions{Isolation: sql.LevelRepeatableRead, ReadOnly: true
 
 // View calls read with the latest snapshot. It may end that call's context and make another, so read must keep nothing from one to the next.
 func (db *DB) View(ctx context.Context, read func(context.Context, *View) error) error {
-	return db.asQuery(ctx, func(ctx context.Context) error { return db.view(ctx, db.queries, read) })
+	return db.asQuery(ctx, func(ctx context.Context) error { return db.view(ctx, read) })
 }
 
-func (db *DB) view(ctx context.Context, pool *sql.DB, read func(context.Context, *View) error) error {
-	tx, err := db.begin(ctx, pool, snapshot)
+func (db *DB) view(ctx context.Context, read func(context.Context, *View) error) error {
+	tx, err := db.begin(ctx, db.queries, snapshot)
 	if err != nil {
 		return err
 	}

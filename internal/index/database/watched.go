@@ -31,14 +31,8 @@ var (
 
 // WatchRequest has the payee's endpoints told when a request is paid or has expired. That may have happened already.
 func (db *DB) WatchRequest(ctx context.Context, request chain.Request) error {
-	var progress Progress
-	err := db.view(ctx, db.reads, func(ctx context.Context, v *View) error {
-		defer func() { progress = v.Progress }()
-		return v.NarrowToRequest(ctx, request)
-	})
-	if errors.As(err, new(*AbsentError)) {
-		return ErrRequestNotHeld
-	} else if err != nil {
+	progress, err := loadProgress(ctx, db.reads)
+	if err != nil {
 		return err
 	}
 	var endpoints, watched int
@@ -118,11 +112,6 @@ func (w *Writer) announceEnd(ctx context.Context, tx transaction, request chain.
 	if spared {
 		view.Dropped = 0
 	}
-	if err := view.NarrowToRequest(ctx, request); errors.As(err, new(*AbsentError)) {
-		return w.awaitReturn(request), nil
-	} else if err != nil {
-		return 0, err
-	}
 	final := view.AtLevel(chain.Final).To
 	paid, err := view.PaymentsOf(ctx, request, view.SpanOfRequest(request, final), 1)
 	if err == nil {
@@ -154,14 +143,6 @@ func (w *Writer) announceEnd(ctx context.Context, tx transaction, request chain.
 		w.outbox.add(e.recipient(request.Payee), w.progress.Final, message, priorityOf(moved), &w.progress.messages)
 	}
 	return 0, nil
-}
-
-// awaitReturn is the due time of a request whose payee has left the home. That may yet be revoked.
-func (w *Writer) awaitReturn(request chain.Request) api.Timestamp {
-	if w.progress.IsOver(request) {
-		return 0
-	}
-	return api.TimeOf(request.Expiry.LastSlot())
 }
 
 // watchAgain puts back the requests whose ends were announced after a seq. A successor that lacks those blocks may have another end, or the same.

@@ -23,8 +23,6 @@ type Writer struct {
 	progress Progress
 	segments segments
 	outbox   outbox
-	// household is nil unless the scope is a home.
-	household *household
 	// originals is for the events that are being applied.
 	originals originals
 	// These wait to be inserted together.
@@ -52,12 +50,6 @@ func (db *DB) NewWriter(ctx context.Context, chainID chain.Hash, scope Scope) (*
 		}
 		if w.segments, err = loadSegments(ctx, tx); err != nil {
 			return err
-		}
-		if scope.IsHome() {
-			w.household = &household{keeper: scope.home}
-			if err := w.household.load(ctx, tx); err != nil {
-				return err
-			}
 		}
 		return w.progress.checkLoaded(ctx, tx)
 	})
@@ -242,45 +234,25 @@ func (w *Writer) extend(ctx context.Context, tx transaction, event *api.Event) e
 	if err != nil {
 		return err
 	}
-	since := p.Since
-	if w.household != nil { // A member may refund what it was paid before it came.
-		since = time + 1
-	}
-	refunds := w.originals.findRefunds(event.Receipts, since)
+	refunds := w.originals.findRefunds(event.Receipts, p.Since)
 	w.entries = slices.Grow(w.entries, len(event.Receipts))
 	_, sparse := w.db.dialect.(postgres) // SQLite cannot make a column nullable.
 	sparse = sparse && w.scope.isLean()
 	var kept int64
 	for i := range event.Receipts {
 		r := &event.Receipts[i]
-		if e := (entry{r, w.scope.partiesOf(r), refunds[i], in, sparse}); w.keeps(r, e.parties) {
+		if e := (entry{r, w.scope.partiesOf(r), refunds[i], in, sparse}); w.scope.keeps(r, e.parties) {
 			kept++
 			w.entries, w.holds = append(w.entries, e), appendHoldRow(w.holds, r)
-			w.outbox.announce(&e, w.isHeld, &p.messages)
+			w.outbox.announce(&e, &p.messages)
 		}
-		if r.Details.OfRefund() && (w.isHeld(r.Payer) || w.scope.Spreads(r.Payer)) {
+		if r.Details.OfRefund() && (w.scope.Holds(r.Payer) || w.scope.Spreads(r.Payer)) {
 			w.refunds = appendRefundRow(w.refunds, r)
-		}
-		if w.household != nil {
-			w.household.note(r)
 		}
 	}
 	w.partials = append(w.partials, []any{int64(at.Seq), int64(at.Block), int64(time), kept, int64(at.Part), int64(event.Header.Proposer()), at.Hash[:]})
 	p.Head, p.Time, p.Epoch, p.Payments = at, time, event.Header.Term.Epoch(), p.Payments+uint64(kept)
-	if w.household != nil && at.Seq == p.Stretched(p.RunningSeq(at.Seq)) {
-		return w.settleMoves(ctx, tx)
-	}
 	return nil
-}
-
-// isHeld reports whether the index holds an account in the partial block after the head.
-func (w *Writer) isHeld(account chain.Address) bool {
-	return w.scope.Holds(account) && (w.household == nil || account != rosterMark && w.household.members[account])
-}
-
-// keeps reports whether a receipt gets a row. Duplicate and void receipts say nothing about their purchase.
-func (w *Writer) keeps(r *api.Receipt, parties []party) bool {
-	return r.Outcome.Settles() && (w.scope.All() || slices.ContainsFunc(parties, func(p party) bool { return w.isHeld(p.account) || w.scope.Spreads(p.account) }))
 }
 
 func (e *entry) paymentRow() []any {
@@ -357,11 +329,6 @@ func (w *Writer) revoke(ctx context.Context, tx transaction, to chain.Position) 
 	}
 	if err := cutBacklogs(ctx, tx, to.Seq); err != nil {
 		return err
-	}
-	if w.household != nil {
-		if err := w.household.revoke(ctx, tx, to.Seq); err != nil {
-			return err
-		}
 	}
 	return w.outbox.revoke(ctx, tx, to.Seq, &p.messages)
 }

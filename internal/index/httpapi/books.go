@@ -70,9 +70,6 @@ func (q *queries) statementsOf(p *params, accounts []chain.Address, limit int) (
 		}
 		return err
 	}, func(ctx context.Context, s *snapshot) (any, error) {
-		if err := s.focus(ctx, database.Present, asked...); err != nil { // It works back from the present balances.
-			return nil, err
-		}
 		period, span, err := s.cover(ctx, from, to)
 		if err == nil && len(asked) > 0 {
 			err = checkHolds(ctx, s.View, balances.AsOf.Position, s.health)
@@ -109,7 +106,7 @@ func (q *queries) entries(p *params) query {
 	from, to := p.period()
 	first, limit := database.Position(p.page(0)), int(p.number("limit", mostLimit, 1, mostLimit))
 	return func(ctx context.Context, s *snapshot) (any, error) {
-		if err := cmp.Or(q.checkAccount(ctx, account), s.focus(ctx, to, account)); err != nil {
+		if err := q.checkAccount(ctx, account); err != nil {
 			return nil, err
 		}
 		period, span, err := s.cover(ctx, from, to)
@@ -146,10 +143,7 @@ func (q *queries) groupTotals(p *params) query {
 	midnights := p.midnights()
 	return func(ctx context.Context, s *snapshot) (any, error) {
 		group, err := q.findGroup(ctx, name)
-		if err == nil {
-			err = s.focusOnDays(ctx, midnights, group.Members...)
-		}
-		if err != nil {
+		if err := cmp.Or(err, s.checkKept(api.Timestamp(midnights[0].UnixMilli()))); err != nil {
 			return nil, err
 		}
 		days, err := q.Books.DailyTotals(ctx, s.View, group, midnights)

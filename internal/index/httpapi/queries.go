@@ -182,11 +182,12 @@ func (s *snapshot) page(ctx context.Context, selection database.Selection, list 
 
 // present prepares payments for an answer.
 func (s *snapshot) present(ctx context.Context, payments []api.IndexedPayment) error {
-	if err := cmp.Or(s.MarkIncomplete(ctx, s.scope, payments), s.AddHoldStatus(ctx, payments, s.visible.To)); err != nil {
-		return err
-	}
 	for i := range payments {
 		s.Localize(&payments[i])
+		payments[i].RefundsIncomplete = s.scope.MayLackRefundsOf(&payments[i].Receipt.Receipt)
+	}
+	if err := s.AddHoldStatus(ctx, payments, s.visible.To); err != nil {
+		return err
 	}
 	return s.AddRefunded(ctx, payments, s.visible.To)
 }
@@ -233,7 +234,7 @@ func (s *snapshot) find(ctx context.Context, id chain.ID) (api.IndexedPayment, e
 	}
 	one := []api.IndexedPayment{payment}
 	err = s.present(ctx, one)
-	return one[0], cmp.Or(err, s.checkHoldKnown(&one[0]))
+	return one[0], err
 }
 
 // checkChain refuses a question about another chain. A zero id stands for whichever the index follows.
@@ -268,8 +269,7 @@ func (q *queries) status(*params) query {
 			status.Scope, status.Payments, status.Problem = q.Described, s.Stored(), cmp.Or(h.Problem, h.FailingTasks)
 		} else {
 			status.Limited = true
-			// A home's accounts come and go, so a list would promise too much.
-			status.Scope.Accounts = slices.DeleteFunc(slices.Clone(g.accounts), func(a chain.Address) bool { return !q.Scope.Holds(a) || q.Scope.IsHome() })
+			status.Scope.Accounts = slices.DeleteFunc(slices.Clone(g.accounts), func(a chain.Address) bool { return !q.Scope.Holds(a) })
 		}
 		return status, nil
 	}
@@ -394,9 +394,6 @@ func (q *queries) request(p *params) query {
 		if err := cmp.Or(otherChain, q.checkAccount(ctx, request.Payee), s.checkKept(api.TimeOf(request.Expiry.LastSlot()))); err != nil {
 			return nil, err
 		}
-		if err := s.narrowed(s.NarrowToRequest(ctx, request)); err != nil {
-			return nil, err
-		}
 		found, err := s.PaymentsOf(ctx, request, s.SpanOfRequest(request, s.visible.To), 1+api.MostExtraPayments+1)
 		if err != nil {
 			return nil, err
@@ -405,7 +402,6 @@ func (q *queries) request(p *params) query {
 		}
 		err = s.present(ctx, found)
 		payment, extra := &found[0], found[1:]
-		err = cmp.Or(err, s.checkHoldKnown(payment))
 		if s.asOf.Stale && payment.Hold != nil && payment.Hold.State == api.HoldOpen {
 			return nil, failure(api.IndexBehind, "the index is not current, so it cannot tell whether the request's hold is still open. %s", s.health.Problem)
 		}
@@ -464,7 +460,7 @@ func (q *queries) history(p *params) query {
 		p.refuse("reference", "%v", err)
 	}
 	return func(ctx context.Context, s *snapshot) (any, error) {
-		if err := cmp.Or(q.checkPart(ctx, account, part), s.focus(ctx, to, account)); err != nil {
+		if err := q.checkPart(ctx, account, part); err != nil {
 			return nil, err
 		}
 		period, err := s.Between(ctx, from, to)
@@ -493,7 +489,7 @@ func (q *queries) totals(p *params) query {
 	p.decode("account", &account)
 	midnights, part := p.midnights(), p.part()
 	return func(ctx context.Context, s *snapshot) (any, error) {
-		if err := cmp.Or(q.checkPart(ctx, account, part), s.focusOnDays(ctx, midnights, account)); err != nil {
+		if err := cmp.Or(q.checkPart(ctx, account, part), s.checkKept(api.Timestamp(midnights[0].UnixMilli()))); err != nil {
 			return nil, err
 		}
 		days, err := s.DailyTotals(ctx, account, midnights)

@@ -19,9 +19,6 @@ func (q *queries) settlementBetween(p *params) query { return q.settle(p.closedP
 func (q *queries) settle(from, to api.Timestamp) query {
 	return func(ctx context.Context, s *snapshot) (any, error) {
 		groups, err := q.groupsToSettle(ctx)
-		for i := 0; i < len(groups) && err == nil; i++ {
-			err = s.focus(ctx, to, groups[i].Members...)
-		}
 		if err != nil {
 			return nil, err
 		}
@@ -139,6 +136,9 @@ func (r *report) list() (parties []api.Party) {
 
 // addPositions must follow add, which finds the issuers.
 func (r *report) addPositions(flows []database.Flow, groups []*access.Group) {
+	for _, party := range r.parties {
+		party.Position = new(api.Sum)
+	}
 	sides := map[database.Label][]*api.Party{}
 	sidesOf := func(label database.Label) []*api.Party {
 		if _, known := sides[label]; !known {
@@ -158,14 +158,12 @@ func (r *report) addPositions(flows []database.Flow, groups []*access.Group) {
 	}
 }
 
-// sidesOf returns the parties on whose side the accounts with a label are.
+// sidesOf returns the parties on whose side the accounts with a label are. A side is a group with all of its issuers.
 func (r *report) sidesOf(label database.Label, groups []*access.Group) (parties []*api.Party) {
 	names := label.Names()
 	for name, party := range r.parties {
 		onSide := func(other string) bool {
-			return other == name || slices.ContainsFunc(groups, func(g *access.Group) bool {
-				return g.Name == name && hasIssuer(g, other) || g.Name == other && hasIssuer(g, name)
-			})
+			return other == name || slices.ContainsFunc(groups, func(g *access.Group) bool { return isSideOf(g, name) && isSideOf(g, other) })
 		}
 		if slices.ContainsFunc(names, onSide) {
 			parties = append(parties, party)
@@ -173,6 +171,8 @@ func (r *report) sidesOf(label database.Label, groups []*access.Group) (parties 
 	}
 	return parties
 }
+
+func isSideOf(g *access.Group, name string) bool { return g.Name == name || hasIssuer(g, name) }
 
 func hasIssuer(g *access.Group, name string) bool {
 	var issuer chain.Address

@@ -29,9 +29,6 @@ func (q *queries) tally(p *params) query {
 		if !s.scope.Holds(payee) && !s.scope.Spreads(payee) {
 			return nil, failure(api.IndexNotHeld, "this index does not hold %v, and so lacks its refunds of other payments", payee)
 		}
-		if err := s.focusOnMember(ctx, payee); err != nil {
-			return nil, err
-		}
 		answer := api.TallyAnswer{Epoch: s.Epoch, AsOf: s.asOf}
 		answer.Book, answer.Path, err = s.Tally(ctx, payee, original.ID, s.visible.To)
 		return answer, err

@@ -97,13 +97,10 @@ func (w *webhooks) checkSubject(ctx context.Context, endpoint *api.WebhookEndpoi
 	if (endpoint.Account == chain.Address{}) == (endpoint.Group == "") {
 		return badParameter("account", "name either the account or the group whose payments the endpoint is told of")
 	} else if endpoint.Group == "" {
-		return cmp.Or(w.checkAccount(ctx, endpoint.Account), w.checkResident(ctx, endpoint.Account))
+		return w.checkAccount(ctx, endpoint.Account)
 	}
-	group, err := w.findGroup(ctx, endpoint.Group)
-	if err != nil {
-		return err
-	}
-	return w.checkResident(ctx, group.Members...)
+	_, err := w.findGroup(ctx, endpoint.Group)
+	return err
 }
 
 func (g grant) manages(endpoint *database.Endpoint) bool {
@@ -207,7 +204,7 @@ func (w *webhooks) watchRequest(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, badParameter("uri", "%v", err)
 	}
-	if err := cmp.Or(w.checkAccount(r.Context(), request.Payee), w.checkResident(r.Context(), request.Payee)); err != nil {
+	if err := w.checkAccount(r.Context(), request.Payee); err != nil {
 		return nil, err
 	}
 	err = w.shares.managing(r.Context(), func() error { return w.DB.WatchRequest(r.Context(), request) })

@@ -42,7 +42,6 @@ func Verify(ctx context.Context, db *database.DB, node *client.Client, scope Sco
 	checks, ctx := errgroup.WithContext(ctx)
 	checks.SetLimit(runtime.GOMAXPROCS(0))
 	var totals map[chain.Address]flow
-	held := holdings{scope, map[chain.Address]chain.Address{}, map[chain.Address]chain.Address{}}
 	for _, account := range scope.Spread {
 		sample[account] = true
 	}
@@ -53,21 +52,20 @@ func Verify(ctx context.Context, db *database.DB, node *client.Client, scope Sco
 		} else if event.Type != api.EventPartial {
 			continue
 		}
-		receipts := held.sift(event.Receipts)
+		receipts := scope.sift(event.Receipts)
 		for i := range receipts {
 			for p := range receipts[i].Postings() {
-				if p.Debits() && held.counts(p.From, firstPayee(&receipts[i])) {
+				if p.Debits() && scope.counts(p.From, firstPayee(&receipts[i])) {
 					flows[p.From] = flow{flows[p.From].in, flows[p.From].out + uint64(p.Amount)}
 				}
-				if p.Credits() && held.counts(p.To, p.From) {
+				if p.Credits() && scope.counts(p.To, p.From) {
 					flows[p.To] = flow{flows[p.To].in + uint64(p.Amount), flows[p.To].out}
 				}
 				if i == 0 && event.Position.Seq%(1+progress.Final/sampledPartials) == 0 {
-					sample[p.From], sample[p.To] = sample[p.From] || held.has(p.From), sample[p.To] || held.has(p.To)
+					sample[p.From], sample[p.To] = sample[p.From] || scope.has(p.From), sample[p.To] || scope.has(p.To)
 				}
 			}
 		}
-		held.settle()
 		report.Payments += len(receipts)
 		checks.Go(func() error { return compareRows(ctx, db, event.Position.Seq, receipts) })
 		if event.Position.Seq >= report.Partials && totals == nil { // The index may have gone on meanwhile.

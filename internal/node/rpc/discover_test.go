@@ -204,8 +204,6 @@ func TestANodesAnswersMatchItsDescription(t *testing.T) {
 		latest.called = d.called
 		latest.node.Finalize()
 		equal(t, latest.proven(api.MethodAbsence, api.AbsenceParams{ID: latest.ID(chain.Purchase{Expiry: 5})}) != nil, true)
-		head := &latest.node.Head().Header
-		equal(t, latest.call(api.MethodSlice, api.SliceParams{Home: d.Address(1), Seq: head.Seq, Hash: head.Hash, Roster: true}) != nil, true)
 		successor, err := json.Marshal(d.SuccessorAt(d.node.Head().Header).Genesis)
 		must(t, err)
 		answered(api.MethodEnd, api.EndParams{Genesis: successor})

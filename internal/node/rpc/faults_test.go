@@ -51,7 +51,7 @@ func questionsAbout(f *fixture, paid, revoked chain.Purchase, transfer *chain.Pa
 		{"eth_sendRawTransaction", []any{raw}}, {"eth_sendRawTransactionSync", []any{raw, 2000}},
 		{api.MethodNetwork, struct{}{}}, {api.MethodStatus, struct{}{}}, {api.MethodEvidence, struct{}{}},
 		{api.MethodRequest, api.RequestParams{Request: f.newRequest(1, 0), Wait: chain.Final, TimeoutMS: 300}},
-		{api.MethodAbsence, api.AbsenceParams{ID: id}}, {api.MethodSlice, api.SliceParams{Home: paid.Payee, Seq: at.Seq, Hash: at.Hash}},
+		{api.MethodAbsence, api.AbsenceParams{ID: id}},
 		{api.MethodGovernance, struct{}{}}, {api.MethodEpochs, struct{}{}}, {api.MethodAct, api.ActParams{Subject: "validators"}},
 		{api.MethodSend, api.SendParams{Payment: f.sign(paid).Append(nil), Wait: chain.Final}},
 		{api.MethodPayment, api.PaymentParams{ID: id}},

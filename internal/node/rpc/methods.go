@@ -49,7 +49,6 @@ var methods = map[string]method{
 	api.MethodBalance:     {serve: named((*call).balance)},
 	api.MethodBalances:    {serve: named((*call).balances)},
 	api.MethodBlock:       {serve: named((*call).block), cost: 20, forensic: true},
-	api.MethodSlice:       {serve: named((*call).slice), cost: proofCost, afterEnd: true},
 	api.MethodEvidence:    {serve: named((*call).evidence), cost: 20, forensic: true},
 	api.MethodGovernance:  {serve: named((*call).governance), cost: 20, forensic: true},
 	api.MethodAct:         {serve: named((*call).act), cost: historyCost + proofCost, afterEnd: true},

@@ -37,7 +37,6 @@ var disclosures = byMethod([]disclosureRow{
 	{asking((*call).mayReadBalances), []string{api.MethodBalances}},
 	{asking((*call).mayReadRecords), []string{api.MethodRecords}},
 	{asking((*call).mayReadBlock), []string{api.MethodBlock}},
-	{asking((*call).mayReadSlice), []string{api.MethodSlice}},
 	{asking((*call).mayReadAct), []string{api.MethodAct}},
 	{asking((*call).maySubscribe), []string{api.MethodSubscribe}},
 	{(*call).mayReadFirstArgument, []string{"eth_getBalance"}},

@@ -132,7 +132,6 @@ func TestNobodyReadsAnothersAccount(t *testing.T) {
 			{api.MethodRecords, fmt.Sprintf(`{"keys":["%v","%v"]}`, chain.KeyringKey(own), chain.KeyringKey(theirs))},
 			{api.MethodRecords, fmt.Sprintf(`{"keys":["%v"],"proof":true}`, chain.KeyringKey(own))},
 			{api.MethodBlock, `{"receipts":true}`},
-			{api.MethodSlice, fmt.Sprintf(`{"home":"%v","seq":1,"roster":true}`, theirs)},
 			{api.MethodBlock, `{"sub_blocks":true}`},
 			{api.MethodAct, `{"subject":"money of THEIRS","version":0}`},
 			{api.MethodAct, `{"subject":"freezes of THEIRS","version":0}`},

@@ -65,12 +65,6 @@ func (q *question) ask(ctx context.Context, params any) (any, error) {
 		return q.records(ctx, *p)
 	case *api.BalancesParams:
 		return q.balances(ctx, *p)
-	case *api.SliceParams: // The answer is nothing but a proof, which its reader checks.
-		var answer api.Slice
-		if err := q.call(ctx, api.MethodSlice, p, &answer); err != nil {
-			return nil, err
-		}
-		return &answer, q.date(ctx, &answer.AsOf)
 	case *api.EndParams:
 		var answer api.Epochs
 		return &answer, q.call(ctx, api.MethodEnd, p, &answer)

@@ -24,7 +24,7 @@ export interface IndexAsOf extends Position {
 export interface IndexStatus {
   chain_id: Hex;
   /** The accounts that it holds. If this is empty, it holds all. */
-  scope: { accounts?: Address[]; share?: { index: number; of: number }; spread?: Address[]; home?: Address };
+  scope: { accounts?: Address[]; share?: { index: number; of: number }; spread?: Address[] };
   /** Set if the token is for some accounts only. `scope` then lists those of them that the index holds, and `payments` is 0. */
   limited?: true;
   /** The chain's, such as "EUR". It is missing if the genesis names none, or no node has answered yet. */
@@ -242,8 +242,6 @@ export type Webhook = {
   | { type: "payment.received" | "payment.part_received" | "payment.sent"; data: IndexedPayment }
   | { type: "hold.placed" | "hold.released" | "hold.expired"; data: IndexedPayment }
   | { type: "account.frozen" | "account.unfrozen"; data: IndexedPayment }
-  /** The account has left the index's home, which announces none of its later payments. */
-  | { type: "account.left_home"; data: IndexedPayment }
   | { type: "key.authorized" | "key.revoked" | "guardian.changed"; data: IndexedPayment }
   | { type: "account.stopped" | "account.resumed" | "recovery.started" | "recovery.cancelled"; data: IndexedPayment }
   | { type: "payment.revoked"; data: WebhookRevocation }

@@ -84,7 +84,7 @@ export class Refundable {
     }
   }
 
-  /** Also returns since when the index holds it, which for a newcomer to a home is later than for the rest. */
+  /** Also returns since when the index holds it. */
   async checkAccountHeld({ limited, scope }: IndexStatus, account: Hex): Promise<number | undefined> {
     if (!limited && !scope.share && !scope.home && !scope.accounts?.length) return undefined;
     // It refuses an account that it does not show.

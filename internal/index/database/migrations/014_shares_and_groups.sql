@@ -1,19 +1,6 @@
 -- It is 1 while the account is missing from its group's file, so that a start does not take that for a new edit.
 ALTER TABLE joined ADD COLUMN missing SMALLINT NOT NULL DEFAULT 0;
 
-DROP TABLE IF EXISTS residences;
--- A row for each period in which an account was in the index's home.
-CREATE TABLE residences (
-    account   BYTES  NOT NULL,
-    first_seq BIGINT NOT NULL,
-    last_seq  BIGINT NOT NULL,
-    since_ms  BIGINT NOT NULL,
-    until_ms  BIGINT NOT NULL,
-    PRIMARY KEY (account, first_seq)
-);
-CREATE INDEX residences_by_first ON residences (first_seq);
-CREATE INDEX residences_by_last ON residences (last_seq);
-
 -- A share that spreads accounts leaves out the keys of those that it does not hold. It begins empty, so no index is rebuilt.
 -- PostgreSQL only: ALTER TABLE payments ALTER payer_key DROP NOT NULL, ALTER payee_key DROP NOT NULL, ALTER reference_key DROP NOT NULL;
 -- PostgreSQL only: DO $$ BEGIN IF NOT EXISTS (SELECT FROM payments) THEN
