@@ -141,14 +141,15 @@ func alterations(value any) map[string]any {
 
 // hidingTheProtocol returns a client whose first node passes the chain off as one of version 1, which leaves its id the same.
 func (f *fixture) hidingTheProtocol() *client.Client {
-	liar := f.altering(api.MethodNetwork, func(result any) any {
-		for _, member := range []string{"protocol", "file_hash", "unit"} {
-			delete(result.(map[string]any)["genesis"].(map[string]any), member)
-		}
-		return result
-	})
-	f.reconnect(client.Config{URLs: []string{liar, f.Nodes[0].URL}, ChainID: f.Genesis.Network.ID})
+	f.reconnect(client.Config{URLs: []string{f.altering(api.MethodNetwork, withoutProtocol), f.Nodes[0].URL}, ChainID: f.Genesis.Network.ID})
 	return f.Client
+}
+
+func withoutProtocol(result any) any {
+	for _, member := range []string{"protocol", "file_hash", "unit"} {
+		delete(result.(map[string]any)["genesis"].(map[string]any), member)
+	}
+	return result
 }
 
 func TestANodeThatHidesTheProtocolHidesNoPayment(t *testing.T) {
@@ -162,6 +163,22 @@ func TestANodeThatHidesTheProtocolHidesNoPayment(t *testing.T) {
 		again, err := f.hidingTheProtocol().PayRequest(f.ctx, f.AccountKeys[0], request, client.PayOptions{})
 		must(t, err)
 		equal(t, again.ID, paid.ID)
+
+		f.connectTo(f.alteringAt(f.altering(api.MethodNetwork, withoutProtocol), api.MethodRequest, callingOpen))
+		ctx, cancel := context.WithTimeout(f.ctx, 5*time.Second)
+		defer cancel()
+		equal(t, client.SafeToPayAfresh(errorOf(f.PayRequest(ctx, f.AccountKeys[0], request, client.PayOptions{}))), false)
+	})
+}
+
+func TestANodeThatHidesTheProtocolGetsNoUseOfACodeWithoutAFence(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := startForgetful(t, 1000, rpc.Limits{})
+		code := f.sell(client.Sale{Amount: 10, Reusable: true})
+		paid, err := f.hidingTheProtocol().PayRequest(f.ctx, f.AccountKeys[0], code, client.PayOptions{})
+		must(t, err)
+		equal(t, paid.Fence(), chain.NoFence)
+		equal(t, f.hidingTheProtocol().FenceFor(f.ctx, code, f.Address(0)), chain.NoFence)
 	})
 }
 

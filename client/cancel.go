@@ -119,7 +119,8 @@ func (c *Client) CancelPayment(ctx context.Context, key Signer, request chain.Re
 	if !hasAttempts(request) {
 		return Receipt{}, errors.New("only the attempts at a request that is paid once can be called off together")
 	}
-	r := &requestPayment{Client: c, PayOptions: PayOptions{Level: level}, key: key, request: request, fence: chain.Withdrawal}
+	r := c.payingRequest(key, request, PayOptions{Level: level})
+	r.fence = chain.Withdrawal
 	if c.parents.of(request.ChainID) == nil {
 		if err := c.checkFences(ctx); err != nil {
 			return Receipt{}, &UndecidedError{Cause: err}

@@ -143,13 +143,22 @@ func (c *capturer) attempt(ctx context.Context) (Receipt, error) {
 		return c.afterClosure(ctx)
 	case err != nil:
 		return Receipt{}, err
-	case hold.Payee != c.key.Account():
+	}
+	receipt, err := c.take(ctx, &hold)
+	if c.unproven && errors.Is(err, ErrCaptureRefused) {
+		return c.doubtRefusal(ctx, &hold, err)
+	}
+	return receipt, err
+}
+
+func (c *capturer) take(ctx context.Context, hold *chain.Hold) (Receipt, error) {
+	if hold.Payee != c.key.Account() {
 		return Receipt{}, notThePayee(hold.Payee)
 	}
 	if earlier, found := hold.CaptureNamed(c.Reference); found {
-		return c.repeat(ctx, &hold, earlier)
+		return c.repeat(ctx, hold, earlier)
 	}
-	return c.pay(ctx, &hold)
+	return c.pay(ctx, hold)
 }
 
 func (c *capturer) readHoldAndFence(ctx context.Context) (chain.Hold, error) {
@@ -264,7 +273,7 @@ var errHoldInDoubt = &UndecidedError{Cause: errors.New("this call took nothing, 
 // couldBeMisledBy reports whether the ledger would accept a wrong capture that was built on a false record.
 func (c *capturer) couldBeMisledBy(hold *chain.Hold) bool {
 	_, repeated := hold.CaptureNamed(c.Reference)
-	return !repeated && (c.All && c.fence == 0 || c.Amount != 0 && len(hold.Parts) > 0 && !c.client.protocol().Rules().OwnPartsAreRaised)
+	return !repeated && c.All && c.fence == 0
 }
 
 func (c *capturer) indexAgrees(ctx context.Context, hold *chain.Hold) bool {
@@ -308,7 +317,7 @@ func (c *capturer) awaitHold(ctx context.Context) (chain.Hold, error) {
 // placedHold reads the hold once its purchase has reached a level.
 func (c *capturer) placedHold(ctx context.Context, level chain.Level) (chain.Hold, error) {
 	switch placed, err := c.client.await(ctx, c.Hold, level, retry.AskThoseInReach); {
-	case SafeToPayAfresh(err):
+	case neverExecutes(err):
 		return chain.Hold{}, fmt.Errorf("%w: no hold was placed with this id (%s)", ErrCaptureRefused, err.Error())
 	case err == nil && !placed.IsHold():
 		return chain.Hold{}, fmt.Errorf("%w: that is the id of a %s, and not of a hold", ErrCaptureRefused, placed.Kind().Name)
@@ -335,7 +344,7 @@ func (c *capturer) pay(ctx context.Context, hold *chain.Hold) (Receipt, error) {
 		return Receipt{}, err
 	case declined && c.client.firstFence() != 0: // The chain has just switched.
 	case declined:
-		c.no = unfenced(decline)
+		c.no = othersMayPay(decline)
 	case why == verdict.Denied:
 		c.no = err
 	case why == verdict.Expired:

@@ -40,6 +40,19 @@ func (c *capturer) afterClosure(ctx context.Context) (Receipt, error) {
 	return Receipt{}, err
 }
 
+// doubtRefusal answers a call that a node's word about the hold rules out. The ledger never sees such a call, so the index must agree.
+func (c *capturer) doubtRefusal(ctx context.Context, said *chain.Hold, refusal error) (Receipt, error) {
+	receipt, err := c.recall(ctx)
+	if err == nil || errors.Is(err, ErrNotPayee) {
+		return receipt, err
+	}
+	if unlike, ok := errors.AsType[*HoldClosedError](err); ok && unlike.Status != nil && unlike.Status.State == api.HoldOpen &&
+		unlike.Status.Held == said.Held && said.Payee == c.key.Account() {
+		return Receipt{}, refusal
+	}
+	return Receipt{}, c.doubtNode()
+}
+
 // doubtNode has the hold read again at another node, until each has had its turn.
 func (c *capturer) doubtNode() error {
 	nodes := c.client.nodes

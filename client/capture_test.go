@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"encoding/binary"
 	"errors"
 	"net/http"
 	"strconv"
@@ -115,6 +116,40 @@ func TestACaptureThatAnEarlierCallMakesMeanwhileIsNotCalledANo(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestANodesWordAboutAHoldRefusesACaptureOnlyIfTheIndexAgrees(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := startWithholding(t)
+		f.Client = f.anotherClient()
+		ctx, shop := client.ReadAs(f.ctx, f.AccountKeys[1]), f.AccountKeys[1]
+		capture := client.Capture{Hold: f.placeHold(), Amount: 60}
+		found, err := f.Records(ctx, chain.Final, chain.HoldKey(capture.Hold))
+		must(t, err)
+		binary.BigEndian.PutUint64(found.Records[0].Value, 10) // what is still held
+		made, err := f.Capture(ctx, shop, nil, capture, chain.Final)
+		must(t, err)
+		f.connectTo(f.altering(api.MethodRecords, func(result any) any {
+			result.(map[string]any)["records"] = found.Records
+			return result
+		}))
+		again := func(status *api.HoldStatus, steps ...api.IndexedPayment) error {
+			index := f.net.Server(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+				answer := api.HoldAnswer{Payment: indexed(capture.Hold, chain.Purchase{Payee: shop.Account()}), Steps: steps}
+				answer.Payment.Hold = status
+				_ = json.MarshalWrite(w, answer)
+			}))
+			defer index.Close()
+			return errorOf(f.Capture(ctx, shop, &client.Index{URL: index.URL, HTTP: f.net.Client()}, capture, chain.Final))
+		}
+		for _, err := range []error{errorOf(f.Capture(ctx, shop, nil, capture, chain.Final)), again(&api.HoldStatus{State: api.HoldOpen, Held: 100})} {
+			if _, undecided := errors.AsType[*client.UndecidedError](err); !undecided {
+				t.Errorf("got %v", err)
+			}
+		}
+		equal(t, errors.Is(again(&api.HoldStatus{State: api.HoldOpen, Held: 10}), chain.ErrExceedsHold), true)
+		must(t, again(&api.HoldStatus{State: api.HoldCaptured}, indexed(made.ID, made.Purchase)))
+	})
 }
 
 func indexed(id chain.ID, paid chain.Purchase) api.IndexedPayment {

@@ -126,7 +126,7 @@ func (t *CardTill) finish(tap CardTap) {
 }
 
 func (t *CardTill) report(tap CardTap, step Progress, err error) {
-	settled := step.Level >= chain.Final || SafeToPayAfresh(err)
+	settled := step.Level >= chain.Final || neverExecutes(err)
 	if err != nil && !settled && t.open.Err() != nil {
 		return
 	}

@@ -122,10 +122,11 @@ func (p *pool) takeTime(ctx context.Context, l *link, status *api.Status, asked 
 func (t *timekeeper) beginProof() *flight { return t.proving.join(t.nodes.open, t.nodes.proveClock) }
 
 // awaitProof returns once a final block is near the clock's time. The device's clock is no witness, since it may be fast.
+// While the chain seems to have no fences, that block must be a new one, whose header shows that it still has none.
 func (t *timekeeper) awaitProof(ctx context.Context) error {
 	for {
 		failure := t.beginProof().wait(ctx)
-		if _, err := t.now(ctx); err != nil || t.nodes.clock.lead() <= clockTolerance { // The device may have slept.
+		if _, err := t.now(ctx); err != nil || t.nodes.clock.lead() <= clockTolerance && (failure == nil || t.nodes.hasFences()) { // The device may have slept.
 			return err
 		}
 		if t.nodes.isClosed() || !wait.For(ctx, chain.SlotDuration) {
@@ -151,7 +152,7 @@ func (t *timekeeper) provenNow(ctx context.Context) (time.Time, error) {
 
 // proveClock has a node show a final block that is near the clock's time, unless one has been very near.
 func (p *pool) proveClock(ctx context.Context) error {
-	if p.clock.lead() <= usualLead {
+	if p.clock.lead() <= usualLead && p.hasFences() {
 		return nil
 	}
 	return p.read(ctx, func(l *link) error {
@@ -169,6 +170,8 @@ func (p *pool) proveClock(ctx context.Context) error {
 		return nil
 	})
 }
+
+func (p *pool) hasFences() bool { return p.known.network().Protocol.Rules().FencesDeclines }
 
 // An instant is a reading of both of the device's clocks.
 type instant struct {

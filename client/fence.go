@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	"kestrel/chain"
@@ -18,20 +17,21 @@ func (c *Client) FenceFor(ctx context.Context, request chain.Request, payer chai
 	return c.readFence(ctx, request.FenceKey(payer))
 }
 
-// firstFence returns what an attempt names while no fence is known of. That is zero on a chain that has none.
+// firstFence returns what an attempt names while no fence is known of. That is zero on a chain that seems to have none,
+// which only a recent block proves: see awaitProof.
 func (c *Client) firstFence() chain.Fence {
-	if !c.protocol().Rules().FencesDeclines {
+	if !c.nodes.hasFences() {
 		return 0
 	}
 	return chain.NoFence
 }
 
 func (c *Client) readFence(ctx context.Context, key chain.RecordKey) chain.Fence {
-	if c.firstFence() == 0 {
-		return 0
-	}
 	ctx, cancel := context.WithTimeout(ctx, 2*c.nodes.config.Patience)
 	defer cancel()
+	if c.firstFence() == 0 && c.time.awaitProof(ctx) == nil && c.firstFence() == 0 {
+		return 0
+	}
 	found, _ := c.Records(ctx, chain.Provisional, key) // Without an answer there is no record.
 	record, _ := found.Find(key)
 	return chain.FenceIn(record)
@@ -46,16 +46,6 @@ func (c *Client) timeFor(ctx context.Context, named chain.Fence) (time.Time, err
 	}
 	return now, err
 }
-
-// An unfencedDecline is a decline on a chain without fences, where an attempt that an earlier call left undecided can still pay.
-// It is the cause of an [UndecidedError], and does not wrap [ErrDeclined].
-type unfencedDecline struct{ decline *DeclinedError }
-
-func (e unfencedDecline) Error() string {
-	return fmt.Sprintf("this attempt was %v, but before version 5 of the protocol that does not rule out an earlier one", e.decline)
-}
-
-func unfenced(decline *DeclinedError) error { return &UndecidedError{Cause: unfencedDecline{decline}} }
 
 // patience counts the attempts of one call that have decided nothing.
 type patience struct{ expired, overtaken int }

@@ -20,7 +20,7 @@ func (c *Client) confirmIndexed(ctx context.Context, index *Index, listed Receip
 	switch {
 	case hasCode(err, api.CodePruned) && listed.Level >= level:
 		return listed, nil
-	case SafeToPayAfresh(err), err == nil && proven.Purchase != listed.Purchase:
+	case neverExecutes(err), err == nil && proven.Purchase != listed.Purchase:
 		return Receipt{}, fmt.Errorf("%w: the index lists the %s %s otherwise than the chain does", chain.ErrProof, listed.Kind().Name, listed.ID)
 	}
 	return proven, err

@@ -49,7 +49,7 @@ func (c *Client) Keys(ctx context.Context, account chain.Address, level chain.Le
 // readKeyring gives the times of the calendar. They are compared with the present, so they must count even the latest halt.
 func (c *Client) readKeyring(ctx context.Context, record chain.Record) (chain.Keyring, error) {
 	ring, err := chain.ReadKeyring(record)
-	if err != nil || !ring.IsWaiting() || !c.protocol().Rules().HaltsPauseDelays {
+	if err != nil || !ring.IsWaiting() {
 		return ring, err
 	}
 	found, err := c.Records(ctx, chain.Provisional, chain.HaltsKey())
@@ -127,9 +127,6 @@ func (c *Client) RevokeKey(ctx context.Context, manager Signer, key chain.Addres
 
 // descendants returns the origins of all that may go with a key.
 func (c *Client) descendants(ctx context.Context, keys *Keys, key chain.Address) ([]chain.Record, error) {
-	if !c.protocol().Rules().RevokesDescendants {
-		return nil, nil
-	}
 	found, err := c.Records(ctx, chain.Provisional, originsOf(keys)...)
 	return slices.DeleteFunc(found.Records, func(origin chain.Record) bool { return !chain.DescendsFrom(origin, key) }), err
 }

@@ -22,8 +22,6 @@ func (c *Client) meansOf(ctx context.Context, signer Signer) (m means, _ error) 
 	balance, err := c.Balance(ctx, account, chain.Locked)
 	if err != nil {
 		return m, err
-	} else if !c.nodes.checkedProtocol(ctx).Rules().Payouts {
-		return m, fmt.Errorf("the chain runs version %d of the protocol, which has no payouts", c.protocol())
 	}
 	if m.standing, err = c.Standing(ctx, account, chain.Locked); err != nil {
 		return m, err

@@ -29,7 +29,7 @@ func (p *paymentProver) lastsUntil(seq uint64) bool {
 // prove also puts the proven receipt in the place of the index's. It fails with errRefundAgain while no proof would last, as for a payment of the last seconds.
 func (p *paymentProver) prove(ctx context.Context, r *refundable, original *chain.Receipt) (_ *chain.PaidProof, err error) {
 	if p.proven.Proof == nil {
-		if p.proven, err = r.client.confirm(ctx, &r.original, chain.Locked); SafeToPayAfresh(err) {
+		if p.proven, err = r.client.confirm(ctx, &r.original, chain.Locked); neverExecutes(err) {
 			return nil, fmt.Errorf("%w: the index lists the payment %s otherwise than the chain does", chain.ErrProof, r.id)
 		} else if err != nil {
 			return nil, err

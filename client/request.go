@@ -63,19 +63,11 @@ func (c *Client) NewRequest(ctx context.Context, sale Sale) (chain.Request, erro
 	} else if lifetime >= chain.MaxLifetime {
 		request.Since = chain.ExpiryAt(now)
 	}
-	if !request.IsPlain() && !c.nodes.checkedProtocol(ctx).Rules().RequestsPaidOnce {
-		return chain.Request{}, fmt.Errorf("the chain runs version %d of the protocol, in which a request has a fixed amount, one payee and a lifetime under %v", c.protocol(), chain.MaxLifetime)
-	}
-	if sale.Reference != "" && !sale.Reusable && c.protocol().Rules().RequestNonces { // A random reference does as well, and so does each use's own salt.
+	if sale.Reference != "" && !sale.Reusable && c.nodes.checkedProtocol(ctx).Rules().RequestNonces { // A random reference does as well, and so does each use's own salt.
 		request.Nonce = newSalt()
 	}
 	c.nodes.sales.open(request.Salt, min(lifetime, chain.MaxLifetime))
 	return request, nil
-}
-
-// guards reports whether the ledger lets the request be paid only once.
-func (c *Client) guards(request chain.Request) bool {
-	return request.Salt.MarksRequest() && c.protocol().Rules().RequestsPaidOnce
 }
 
 func (c *Client) protocol() chain.Protocol { return c.Network().Committee.Protocol }

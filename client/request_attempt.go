@@ -16,8 +16,16 @@ import (
 // For a request that lasts under a minute, the same payer gets the same purchase until this client has seen that declined. For a longer one
 // each call makes a new attempt, and once one is paid the others are declined. For a reusable one, each call makes a new payment.
 func (c *Client) PurchaseFor(ctx context.Context, request chain.Request, payer chain.Address) (Purchase, error) {
+	if setsOwnExpiry(request) && c.checkRequest(request) == nil {
+		if err := c.time.awaitProof(ctx); err != nil {
+			return Purchase{}, err
+		}
+	}
 	return c.purchaseFor(ctx, request, payer, chain.DefaultLifetime)
 }
+
+// setsOwnExpiry reports whether an attempt expires by the wallet's idea of the time. By too late a time it could outlast a fence.
+func setsOwnExpiry(request chain.Request) bool { return request.IsLasting() || request.IsReusable() }
 
 func (c *Client) purchaseFor(ctx context.Context, request chain.Request, payer chain.Address, lifetime time.Duration) (Purchase, error) {
 	if c.parents.of(request.ChainID) != nil && !request.IsLasting() && !request.IsReusable() {
@@ -28,7 +36,7 @@ func (c *Client) purchaseFor(ctx context.Context, request chain.Request, payer c
 		if a.Fence == 0 && (a.Retry > 0 || request.Open || request.IsLasting() || request.IsReusable()) {
 			a.Fence = c.FenceFor(ctx, request, payer)
 		}
-		if purchase, err := c.attempt(ctx, request, a, lifetime); err != nil || !c.guards(request) || !c.nodes.declines.has(purchase.ID()) {
+		if purchase, err := c.attempt(ctx, request, a, lifetime); err != nil || !request.Salt.MarksRequest() || !c.nodes.declines.has(purchase.ID()) {
 			return purchase, err
 		}
 	}

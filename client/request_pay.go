@@ -51,12 +51,7 @@ func (e *RequestPaidError) Unwrap() error { return ErrDeclined }
 // A reusable request is different: each call is a new payment. Save the purchase that OnAttempt is given, and after a crash
 // or an [UndecidedError] give that to [Client.Pay].
 func (c *Client) PayRequest(ctx context.Context, key Signer, request chain.Request, options PayOptions) (Receipt, error) {
-	return (&requestPayment{Client: c, PayOptions: options, key: key, request: request}).call(ctx)
-}
-
-// hasAttempts reports whether one payer's purchases with different ids may pay the request, so that none of them speaks for it.
-func hasAttempts(request chain.Request) bool {
-	return request.Salt.MarksRequest() && !request.IsReusable()
+	return c.payingRequest(key, request, options).call(ctx)
 }
 
 // undecidedAttempt names the attempt only if its fate is that of the payment.
@@ -72,10 +67,9 @@ func undecidedAttempt(request chain.Request, id chain.ID, cause error) error {
 // Every call begins a brief request with the same attempt, which names no fence and so is a plain purchase.
 // All other attempts are the call's own, and name one. On a chain without fences, every call counts its retries alike instead.
 type requestPayment struct {
-	*Client
+	requestResolver
 	PayOptions
-	key     Signer
-	request chain.Request
+	key Signer
 	// fence is what the next attempt names, and retry its number if that is zero.
 	fence chain.Fence
 	retry uint32
@@ -86,11 +80,16 @@ type requestPayment struct {
 	patience
 }
 
+func (c *Client) payingRequest(key Signer, request chain.Request, options PayOptions) *requestPayment {
+	options.Level = cmp.Or(options.Level, chain.Final)
+	resolver := requestResolver{Client: c, request: request, payer: key.Account(), level: options.Level}
+	return &requestPayment{requestResolver: resolver, PayOptions: options, key: key, calledAt: time.Now()}
+}
+
 // errTryAgain means that an attempt has failed, and that only another can decide.
 var errTryAgain = errors.New("it takes another attempt")
 
 func (r *requestPayment) call(ctx context.Context) (Receipt, error) {
-	r.Level, r.calledAt = cmp.Or(r.Level, chain.Final), time.Now()
 	if err := checkLevel(r.Level); err != nil {
 		return Receipt{}, err
 	}
@@ -109,7 +108,10 @@ func (r *requestPayment) run(ctx context.Context) (Receipt, error) {
 		return Receipt{}, err
 	}
 	r.began, _ = r.nodes.clock.now()
-	if r.request.IsLasting() || r.request.IsReusable() || r.request.Open && r.nodes.config.ahead == nil {
+	if setsOwnExpiry(r.request) {
+		r.time.beginProof()
+	}
+	if setsOwnExpiry(r.request) || r.request.Open && r.nodes.config.ahead == nil {
 		r.fence = cmp.Or(r.fence, r.firstFence())
 	}
 	// Looking first costs a round trip, and may spare a prompt and a decline.
@@ -136,16 +138,7 @@ func (r *requestPayment) look(ctx context.Context) (Receipt, error) {
 	if r.skipped = 0; r.request.IsReusable() {
 		return Receipt{}, errStillOpen
 	}
-	if r.request.IsLasting() {
-		r.time.beginProof()
-	}
-	receipt, err := r.verdict(ctx, openAt)
-	if r.request.IsLasting() && errors.Is(err, errStillOpen) {
-		if err := r.time.awaitProof(ctx); err != nil { // By too late a time, the attempt could outlast a fence.
-			return Receipt{}, &UndecidedError{Cause: err}
-		}
-	}
-	return receipt, err
+	return r.ask(ctx, openAt)
 }
 
 // readerOfFence logs in only once that is known to be worth a prompt. Only a printed code's fence can need it.
@@ -191,7 +184,7 @@ func (r *requestPayment) lookUp(ctx context.Context, id chain.ID) (receipt Recei
 
 // sharesAttempts reports whether an earlier call may have made the very attempt that is next.
 func (r *requestPayment) sharesAttempts() bool {
-	return r.fence == 0 && r.guards(r.request) && !r.request.IsLasting() && !r.request.IsReusable()
+	return r.fence == 0 && hasAttempts(r.request) && !r.request.IsLasting()
 }
 
 // moveOn leaves a decline behind that says nothing of the request.
@@ -202,6 +195,14 @@ func (r *requestPayment) moveOn(decline *Receipt) error {
 
 // pay makes one attempt.
 func (r *requestPayment) pay(ctx context.Context) (Receipt, error) {
+	if setsOwnExpiry(r.request) {
+		if err := r.time.awaitProof(ctx); err != nil && r.request.IsLasting() {
+			return Receipt{}, &UndecidedError{Cause: err}
+		} else if err != nil {
+			return Receipt{}, err
+		}
+		r.fence = cmp.Or(r.fence, r.firstFence())
+	}
 	purchase, err := r.nextAttempt(ctx)
 	if err != nil {
 		return Receipt{}, err
@@ -211,7 +212,7 @@ func (r *requestPayment) pay(ctx context.Context) (Receipt, error) {
 		return Receipt{}, r.moveOn(&earlier)
 	}
 	if r.skipped != 0 && earlier.Level == 0 {
-		if receipt, err := r.verdict(ctx, r.openAt(r.skipped)); !errors.Is(err, errStillOpen) {
+		if receipt, err := r.ask(ctx, r.openAt(r.skipped)); !errors.Is(err, errStillOpen) {
 			return receipt, err
 		}
 	}
@@ -221,42 +222,36 @@ func (r *requestPayment) pay(ctx context.Context) (Receipt, error) {
 	p := r.paying(r.key, purchase)
 	p.executed, p.restart = earlier.Level, r.known.lastRestart()
 	receipt, no := r.follow(ctx, p)
-	decline, declined := errors.AsType[*DeclinedError](no)
-	switch {
-	case declined && r.request.Salt.MarksRequest():
+	if decline, declined := errors.AsType[*DeclinedError](no); declined && r.request.Salt.MarksRequest() {
 		return r.afterDecline(ctx, decline, p.sent != nil)
-	case hasAttempts(r.request) && verdictOn(no).Why != "":
-		return r.afterFailure(ctx, no, p.refusedAt)
+	} else if !hasAttempts(r.request) || verdictOn(no).Why == "" {
+		return receipt, no
 	}
-	return receipt, no
+	if receipt, err := r.after(ctx, no, p.refusedAt); !errors.Is(err, errStillOpen) {
+		return receipt, err
+	} else if isDenied(no) {
+		return Receipt{}, no
+	}
+	return Receipt{}, cmp.Or(r.bearExpiry(), errTryAgain)
 }
 
-// afterDecline says what an attempt's final decline means for the request.
+// afterDecline makes another attempt wherever a decline does not speak for the request, and a later one could.
 func (r *requestPayment) afterDecline(ctx context.Context, no *DeclinedError, accepted bool) (Receipt, error) {
 	decline := &no.Receipt
 	switch {
-	case decline.Reason == chain.AlreadyPaid:
-		return r.verdict(ctx, nil)
 	case decline.Reason == chain.Overtaken:
 		return Receipt{}, cmp.Or(r.bearOvertaking(r.Client, decline), r.moveOn(decline))
-	case decline.Reason == chain.RequestCancelled:
-		return Receipt{}, no
-	case decline.Fence() != 0, r.request.IsReusable():
+	case decline.PutsUpFence(), r.request.IsReusable(): // The attempt is this call's own, so its decline is news.
 		return Receipt{}, r.tell(decline, no)
 	}
-	receipt, err := r.verdict(ctx, r.openAt(decline.Seq))
-	if !errors.Is(err, errStillOpen) {
-		return receipt, r.unlessConfirmed(err, no)
+	if receipt, err := r.after(ctx, no, 0); !errors.Is(err, errStillOpen) {
+		return receipt, err
 	}
-	// At a brief request for a fixed amount, there is no other attempt until this one has been declined.
-	alone := !r.request.IsLasting() && !r.request.Open && (r.retry == 0 || r.firstFence() == 0)
-	switch {
-	case !r.request.IsLasting() && r.isEarlier(decline, accepted) && r.nodes.checkedProtocol(ctx).Rules().RequestsPaidOnce, !alone && r.firstFence() != 0:
+	mayBeOld := !r.request.IsLasting() && r.isEarlier(decline, accepted)
+	if decline.Fence() == 0 && (mayBeOld || r.firstFence() != 0 && (r.retry > 0 || !hasOneFirstAttempt(r.request))) {
 		return Receipt{}, r.moveOn(decline)
-	case !alone:
-		return Receipt{}, r.tell(decline, unfenced(no))
 	}
-	return Receipt{}, r.tell(decline, no)
+	return Receipt{}, r.tell(decline, r.whileOpen(no))
 }
 
 func (r *requestPayment) tell(decline *Receipt, err error) error {
@@ -264,27 +259,6 @@ func (r *requestPayment) tell(decline *Receipt, err error) error {
 		r.OnDeclined(*decline)
 	}
 	return err
-}
-
-// afterFailure says what an attempt's expiry or denial means for the request. Neither rules out another call's attempt.
-func (r *requestPayment) afterFailure(ctx context.Context, no error, seq uint64) (Receipt, error) {
-	receipt, err := r.verdict(ctx, r.openAt(seq))
-	switch {
-	case !errors.Is(err, errStillOpen):
-		return receipt, r.unlessConfirmed(err, no)
-	case isDenied(no) || !r.request.IsLasting(): // All attempts at a brief request expire together.
-		return Receipt{}, no
-	}
-	return Receipt{}, cmp.Or(r.bearExpiry(), errTryAgain)
-}
-
-// unlessConfirmed returns an attempt's no in place of a verdict that only agrees with it.
-func (r *requestPayment) unlessConfirmed(verdict, no error) error {
-	// Before version 3 a payer has only one attempt.
-	if errors.Is(verdict, ErrExpired) && SafeToPayAfresh(no) || hasCode(verdict, api.CodeNoMethod) && !r.guards(r.request) {
-		return no
-	}
-	return verdict
 }
 
 // isEarlier reports whether a decline is that of an earlier call. No lane accepts a purchase that is settled already.
@@ -295,14 +269,6 @@ func (r *requestPayment) isEarlier(decline *Receipt, accepted bool) bool {
 		began = max(began, chain.SlotAt(r.calledAt)-1)
 	}
 	return slot < began || !accepted && (r.retry == 0 || slot <= began+1)
-}
-
-// openAt returns the seq for a requestQuestion, or nil once the request's time is up.
-func (r *requestPayment) openAt(seq uint64) *uint64 {
-	if now, _ := r.nodes.clock.now(); !now.Before(r.request.Expiry.Time()) {
-		return nil
-	}
-	return new(max(seq, r.known.sawProven(chain.Locked, 0)))
 }
 
 func (r *requestPayment) follow(ctx context.Context, p *pursuit) (receipt Receipt, err error) {
@@ -318,25 +284,6 @@ func (r *requestPayment) follow(ctx context.Context, p *pursuit) (receipt Receip
 	return receipt, err
 }
 
-// verdict says what the request's state means for this payer. Without openAt it waits until the request is paid or expired.
-func (r *requestPayment) verdict(ctx context.Context, openAt *uint64) (Receipt, error) {
-	q := requestQuestion{request: r.request, level: max(r.Level, chain.Locked), openAt: openAt}
-	switch receipt, err := r.awaitRequest(ctx, q); {
-	case errors.Is(err, errStillOpen):
-		return Receipt{}, err
-	case errors.Is(err, ErrLost):
-		return Receipt{}, ErrLost
-	case errors.Is(err, ErrRequestExpired):
-		return Receipt{}, ErrExpired
-	case err != nil:
-		return Receipt{}, &UndecidedError{Cause: fmt.Errorf("an earlier attempt may have paid the request: %w", err)}
-	case receipt.Payer != r.key.Account():
-		return Receipt{}, &RequestPaidError{By: receipt}
-	default:
-		return receipt, nil
-	}
-}
-
 // inEndedChain sends nothing, and tells what the successor has kept.
 func (r *requestPayment) inEndedChain(ctx context.Context) (Receipt, error) {
 	if r.request.IsReusable() {
@@ -344,9 +291,7 @@ func (r *requestPayment) inEndedChain(ctx context.Context) (Receipt, error) {
 	}
 	if r.request.IsPlain() && r.fence != chain.Withdrawal {
 		first := Purchase{ChainID: r.request.ChainID, Purchase: r.request.Purchase(r.key.Account())}
-		if receipt, err := r.Pay(ctx, r.key, first, r.Level); !SafeToPayAfresh(err) || !hasAttempts(r.request) {
-			return receipt, err
-		}
+		return r.Pay(ctx, r.key, first, r.Level)
 	}
-	return r.verdict(ctx, nil)
+	return r.ask(ctx, nil)
 }

@@ -324,7 +324,7 @@ func (w fenceWatcher) SignPayment(payment *chain.Payment) error {
 // The device's clock is as wrong as the node's time, so only a final block can expose that.
 func TestALateTimeLetsNoAttemptOutlastAFence(t *testing.T) {
 	for _, late := range []time.Duration{9 * time.Second, chain.FenceLifetime} {
-		for _, subject := range []string{"link", "hold"} {
+		for _, subject := range []string{"link", "code", "hold"} {
 			memnet.Run(t, subject+" "+late.String(), func(t *testing.T) {
 				f := startForgetful(t, 1000, rpc.Limits{})
 				link, hold, began := f.sell(client.Sale{Amount: 10, Lifetime: day}), f.placeHold(), time.Now()
@@ -341,6 +341,8 @@ func TestALateTimeLetsNoAttemptOutlastAFence(t *testing.T) {
 				defer misled.Close()
 				if key := (fenceWatcher{f.AccountKeys[1], f}); subject == "link" {
 					_, err = misled.PayRequest(f.ctx, key, link, client.PayOptions{})
+				} else if subject == "code" {
+					_, err = misled.PayRequest(f.ctx, key, f.sell(client.Sale{Amount: 10, Reusable: true}), client.PayOptions{})
 				} else {
 					_, err = misled.Capture(f.ctx, key, nil, client.Capture{Hold: hold, Amount: 40}, chain.Final)
 				}

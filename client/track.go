@@ -18,7 +18,7 @@ type Progress struct {
 }
 
 // Track is Pay for a till that shows progress. It yields a receipt at each higher level
-// that it sees, and ends after a final one or with one of Pay's errors.
+// that it sees, and ends after a final one or with one of Pay's errors. It speaks only of this purchase: see [Client.ResolveAttempt].
 //
 // If a provisional receipt is taken back, Track yields a revocation as soon as a node reports it, and
 // before anything that contradicts that receipt. The till must then stop showing the purchase as

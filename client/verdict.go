@@ -7,24 +7,36 @@ import (
 	"kestrel/internal/verdict"
 )
 
-// SafeToPayAfresh reports whether an error from Pay, PayRequest, Track or Await means that the
-// purchase was not paid and never will be, so that another may take its place.
+// SafeToPayAfresh reports whether an error from Pay, Relay or PayRequest means that the account has not paid and never will,
+// so that another payment may take its place. Track and Await follow one attempt, so give their errors to [Client.ResolveAttempt] first.
 func SafeToPayAfresh(err error) bool { return verdictOn(err).Answer == verdict.No }
 
 // verdictOn judges the error that a pursuit has ended with. That has waited for the level that was wanted.
 func verdictOn(err error) verdict.Verdict {
-	e := verdict.Evidence{Wanted: chain.Final, Denied: isDenied(err), SaidExpired: errors.Is(err, errUnprovenExpiry)}
-	_, paidByAnother := errors.AsType[*RequestPaidError](err)
-	switch _, othersOpen := errors.AsType[unfencedDecline](err); {
+	failed, othersOpen := errors.AsType[failedAttempt](err)
+	if othersOpen {
+		err = failed.no
+	}
+	e := verdict.Evidence{Wanted: chain.Final, Denied: isDenied(err), SaidExpired: errors.Is(err, errUnprovenExpiry), OthersOpen: othersOpen || pointsToAnotherAttempt(err)}
+	switch _, paidByAnother := errors.AsType[*RequestPaidError](err); {
 	case err == nil, paidByAnother:
 		e.Outcome, e.Level, e.Rival = chain.Paid, chain.Final, paidByAnother
-	case errors.Is(err, ErrDeclined), othersOpen:
-		e.Outcome, e.Level, e.OthersOpen = chain.Declined, chain.Final, othersOpen
+	case errors.Is(err, ErrDeclined):
+		e.Outcome, e.Level = chain.Declined, chain.Final
 	case errors.Is(err, ErrExpired):
 		e.Absent = chain.Final
 	}
 	return verdict.Decide(e)
 }
+
+// pointsToAnotherAttempt reports whether a decline says that its request has another attempt, which may be the same account's.
+func pointsToAnotherAttempt(err error) bool {
+	decline, ok := errors.AsType[*DeclinedError](err)
+	return ok && decline.Receipt.Salt.MarksRequest() && (decline.Receipt.Reason == chain.AlreadyPaid || decline.Receipt.Reason == chain.Overtaken)
+}
+
+// neverExecutes reports whether an error proves that of one purchase, whatever became of its request.
+func neverExecutes(err error) bool { return errors.Is(err, ErrDeclined) || errors.Is(err, ErrExpired) }
 
 // evidenceIn returns what a receipt shows to a caller who waits for a level. The receipt may be empty.
 func evidenceIn(receipt *Receipt, wanted chain.Level) verdict.Evidence {

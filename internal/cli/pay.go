@@ -148,6 +148,10 @@ func (r *payReport) conclude(err error) error {
 	case err == nil:
 		r.Outcome = "paid"
 		return nil
+	case declined && !client.SafeToPayAfresh(err):
+		request, _, _ := decline.Receipt.Request()
+		r.Outcome, r.Reason, r.Receipt = "undecided", decline.Receipt.Reason, &decline.Receipt
+		return exitError{fmt.Errorf("this attempt was %w\nAnother may pay the request for %q: do not pay afresh until 'kestrel receipt' with its URI has said no", err, request.Reference), exitUndecided}
 	case declined:
 		r.Outcome, r.Reason, r.Receipt = "declined", decline.Receipt.Reason, &decline.Receipt
 		return exitError{err, exitDeclined}

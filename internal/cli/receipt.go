@@ -67,7 +67,7 @@ func (s *subject) recall(ctx context.Context, index *client.Index, level chain.L
 }
 
 func (*receiptCommand) Help() string {
-	return `It sends nothing, and checks a receipt against the validators' keys. For a request it shows the first payment by anybody ('kestrel paid' shows them all). An expiry is proven too. If the nodes have pruned that time, an index is asked whether it was paid. Only an archive can then prove that it was not.
+	return `It sends nothing, and checks a receipt against the validators' keys. For a request it shows the first payment by anybody ('kestrel paid' shows them all). Ask about a request by its URI, since an attempt's id does not speak for it. An expiry is proven too. If the nodes have pruned that time, an index is asked whether it was paid. Only an archive can then prove that it was not.
 
 Exit codes: 0 paid; 3 declined and 4 expired, after which it is safe to pay afresh; any other says nothing about the money.`
 }

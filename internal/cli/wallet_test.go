@@ -142,7 +142,7 @@ func TestPayingARequest(t *testing.T) {
 		w.expect("pay --key KEY --amount 1", exitUsage, `^$`)
 		w.expect("pay --key KEY "+first[:len(first)-1], exitUsage, `^$`)
 		w.expect("pay --key KEY "+first[:len(first)-64]+strings.Repeat("1", 64), exitFailure, `^$`)
-		w.expect("request --to SHOP --amount 1 --lifetime 2m", exitUsage, `^$`)
+		w.expect("request --to SHOP --amount 1 --lifetime 2400h", exitUsage, `^$`)
 	})
 }
 

@@ -22,7 +22,7 @@ import { isPruned } from "./parent.js";
 import { totalOf } from "./postings.js";
 import { lifetimeFor, marksRequest, purchaseId, randomSalt } from "./purchase.js";
 import { recordKey } from "./records.js";
-import { hasAttempts } from "./request-pay.js";
+import { hasAttempts } from "./request-resolve.js";
 import { requestId } from "./request.js";
 import { saleOf, withSale } from "./sale.js";
 import { type Signer, accountOf } from "./signer.js";

@@ -10,7 +10,7 @@ import {
   NO_ID,
   UndecidedError,
 } from "./errors.js";
-import { Patience, WITHDRAWAL, firstFence, holdFenceKey, readFence, unfenced } from "./fence.js";
+import { Patience, WITHDRAWAL, firstFence, holdFenceKey, readFence } from "./fence.js";
 import { type Hold, MAX_OPEN_CAPTURES, captureNamed, partsDue } from "./hold.js";
 import type { HoldAnswer, HoldStatus, IndexedPayment } from "./index-api.js";
 import type { Index } from "./index-client.js";
@@ -27,7 +27,7 @@ import { encodeReference, isPurchaseId, lifetimeFor, randomSalt } from "./purcha
 import { saleOf } from "./sale.js";
 import { type Signer, accountOf } from "./signer.js";
 import type { Timekeeper } from "./timekeeper.js";
-import { safeToPayAfresh, verdictOn } from "./verdict.js";
+import { neverExecutes, othersMayPay, safeToPayAfresh, verdictOn } from "./verdict.js";
 import { sleep, withTimeout } from "./wait.js";
 
 /** Takes an `amount` of a hold, or with `all: true` all that is still held. */
@@ -59,8 +59,6 @@ export interface Step {
 const CAPTURE: Members<Capture> = { hold: 1, amount: 1, all: 1, keepOpen: 1, reference: 1, parts: 1 };
 /** How many steps' proofs may be asked for at once. */
 const MOST_PROOFS_OPEN = 8;
-/** The first version of the protocol that declines a part which the hold lacks, unless the call names it. */
-const OWN_PARTS_SINCE = 4;
 const RETRY_MS = 100;
 /** After so long without a hold's receipt, its record is checked instead. */
 const RECEIPT_PATIENCE_MS = 1500;
@@ -175,7 +173,21 @@ export class Capturer {
         if (provable && (await this.#matchesReceipts(said, SLOW_RECEIPT_PATIENCE_MS))) return said;
         throw failure;
       });
-    return hold ? this.#take(hold) : this.#doubtClosure();
+    if (!hold) return this.#doubtClosure();
+    return this.#take(hold).catch((failure) => {
+      const refused = failure instanceof CaptureError && failure.reason !== "captured_before";
+      return refused && this.#unproven ? this.#doubtRefusal(hold, failure) : Promise.reject(failure);
+    });
+  }
+
+  /** Answers a call that a node's word about the hold rules out. The ledger never sees such a call, so the index must agree. */
+  #doubtRefusal(said: Hold, refusal: CaptureError): Promise<IndexedPayment | undefined> {
+    return this.#recall().catch((verdict) => {
+      if (verdict instanceof CaptureError) throw verdict;
+      const status = verdict instanceof HoldClosedError ? verdict.status : undefined;
+      if (status?.state === "open" && status.held === said.held && said.payee === accountOf(this.key)) throw refusal;
+      return this.#doubtNode();
+    });
   }
 
   async #readHoldAndFence(): Promise<Hold | undefined> {
@@ -190,7 +202,6 @@ export class Capturer {
   async #confirmedHold(): Promise<Hold | undefined> {
     const hold = await this.client.finalHold(this.step.hold);
     if (!hold) return undefined;
-    this.#checkPayee(hold);
     this.#unproven = hold.unproven;
     if (hold.unproven && !captureNamed(hold, this.step.reference)) await this.#second(hold);
     return hold;
@@ -292,7 +303,7 @@ export class Capturer {
       return this.#unproven ? this.#doubtNode() : undefined;
     }
     if (this.#fence) throw decline;
-    if (!firstFence(this.client.network)) this.#no = unfenced(decline); // Otherwise the chain has just switched.
+    if (!firstFence(this.client.network)) this.#no = othersMayPay(decline); // Otherwise the chain has just switched.
   }
 
   /** Makes one attempt, and notes what its decline proves. */
@@ -312,8 +323,7 @@ export class Capturer {
 
   /** Needs the index to agree wherever the ledger would accept a wrong capture that was built on a false record. */
   async #second({ held, parts }: Hold): Promise<void> {
-    const paysAnyPart = parts.length > 0 && this.client.network.committee.protocol < OWN_PARTS_SINCE;
-    if (!(this.step.takes === "all" && !this.#fence) && !(this.step.takes !== 0n && paysAnyPart)) return;
+    if (this.step.takes !== "all" || this.#fence) return;
     const status = (await this.#askIndex().catch(() => undefined))?.payment.hold;
     if (status?.held === held && (status.parts ?? []).map(textOf).join() === parts.map(textOf).join()) return;
     throw inDoubt();
@@ -331,7 +341,7 @@ export class Capturer {
     try {
       if ((await this.client.wait(this.step.hold, this.#at(level))).details?.kind !== "hold") throw noHold;
     } catch (error) {
-      if (!isPruned(error)) throw safeToPayAfresh(error) ? noHold : error;
+      if (!isPruned(error)) throw neverExecutes(error) ? noHold : error;
     }
     return this.client.hold(this.step.hold, this.#at(level));
   }

@@ -8,7 +8,7 @@ import { AlteredError, ClosedError, DeclinedError, DeniedError, UndecidedError }
 import type { Options } from "./options.js";
 import { purchaseId } from "./purchase.js";
 import type { Signer } from "./signer.js";
-import { safeToPayAfresh } from "./verdict.js";
+import { neverExecutes } from "./verdict.js";
 
 /** Keeps a till's taps until they are settled, and a declined one until a tap some minutes later. It has a `Map`'s methods, which may also return promises. */
 export interface TapStore {
@@ -109,7 +109,7 @@ export class CardTill {
     // The till cannot know what the shop was last shown: saving that would put a write before every 'paid'.
     if (origin === "resumed") await this.#report({ id, tap, resumed: true, settled: false });
     for await (const news of this.#follow(id, tap, signer, signal)) {
-      const settled = news.step ? ["final", "sealed"].includes(news.step.level) : safeToPayAfresh(news.error);
+      const settled = news.step ? ["final", "sealed"].includes(news.step.level) : neverExecutes(news.error);
       if (settled || news.step || !this.#closed) await this.#report({ id, tap, ...news, settled });
     }
     await this.#forgetDeclinesBefore(tap.purchase.expiry - MOST_TAP_LIFE_SECONDS);

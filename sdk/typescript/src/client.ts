@@ -23,7 +23,7 @@ import { cancelRequest, checkFences, proveCancelled, withdraw } from "./cancel.j
 import { type Card, type CardTap, checkTapLife, selectCard, signTap, stampFor, takesCards } from "./card.js";
 import { changeHome, homeOf } from "./home.js";
 import { admitKind, removeKind, setHomeKind } from "./kind-home.js";
-import { WITHDRAWAL, readFence, requestFenceKey } from "./fence.js";
+import { NO_FENCE, WITHDRAWAL, readFence, requestFenceKey } from "./fence.js";
 import { type Capture, Capturer, type HoldChain, type Step, captureStep, releaseStep } from "./capture.js";
 import { Agreement, type Found, agreedRecords } from "./confirmed.js";
 import { endOf, lineage, takeSuccessor } from "./ending.js";
@@ -95,19 +95,19 @@ import { underBase, underPeak } from "./refund-proof.js";
 import { namePayment } from "./refund-seizure.js";
 import { type Refund, Refunder } from "./refund.js";
 import { type RefundChain, Refundable } from "./refundable.js";
-import { REQUEST_LIFETIME_MS, type Sale, isGuarded, newRequest, plainTerms } from "./request-new.js";
+import { REQUEST_LIFETIME_MS, type Sale, newRequest, plainTerms } from "./request-new.js";
 import {
   type PayOptions,
   type RequestCalls,
   RequestPayment,
-  hasAttempts,
   isUnrecorded,
   nextAttempt,
   readPayOptions,
   recordedPayment,
   undecidedAttempt,
 } from "./request-pay.js";
-import { checkRequest, isReusable, purchaseOf, readRequest } from "./request.js";
+import { RequestResolver, type ResolverCalls, hasAttempts } from "./request-resolve.js";
+import { checkRequest, isReusable, purchaseOf, readRequest, requestOf } from "./request.js";
 import { checkHoldMs, withSale } from "./sale.js";
 import { Seen } from "./seen.js";
 import { type Signer, accountOf, addressOf } from "./signer.js";
@@ -118,6 +118,7 @@ import { type RequestQuestion, Till } from "./till.js";
 import { Timekeeper } from "./timekeeper.js";
 import { BRIEFLY_MS, Tour } from "./tour.js";
 import { checkNodeUrl, redact } from "./url.js";
+import { verdictOn } from "./verdict.js";
 import { abortable, withTimeout, within } from "./wait.js";
 
 const ACT_LIFETIME_MS = 3_600_000;
@@ -319,14 +320,9 @@ export class Client {
    * current node has ever answered. A browser cannot tell how long it has slept, so there, await `time` first.
    */
   newRequest(sale: Sale): PaymentRequest {
-    try {
-      const request = newRequest(this.network, checkMembers(sale, SALE), this.#timekeeper.now());
-      this.#nodes.sales.open(request.salt, Math.min(sale.lifetimeMs ?? REQUEST_LIFETIME_MS, LONGEST_LIFETIME_MS));
-      return request;
-    } catch (refusal) {
-      void this.#nodes.checkProtocol(); // This call cannot wait for that.
-      throw refusal;
-    }
+    const request = newRequest(this.network, checkMembers(sale, SALE), this.#timekeeper.now());
+    this.#nodes.sales.open(request.salt, Math.min(sale.lifetimeMs ?? REQUEST_LIFETIME_MS, LONGEST_LIFETIME_MS));
+    return request;
   }
 
   /**
@@ -337,8 +333,8 @@ export class Client {
    * declined. For a longer one each call makes a new attempt, and once one is paid the others are declined.
    * For a reusable one, each is a new payment.
    *
-   * Give it the result of `fenceFor`, and its decline rules out the payer's earlier attempts. Without that, it is
-   * declined as `overtaken` for 90 s after such a decline.
+   * Give it the result of `fenceFor`, and its decline rules out the payer's earlier attempts. Without that, a decline
+   * at a link or with a tip is undecided, and any attempt is `overtaken` for 90 s after one that did name it.
    */
   purchaseFor(request: PaymentRequest, payer: string, fence = 0): Purchase {
     return this.#purchaseFor(request, payer, fence, PURCHASE_LIFETIME_MS);
@@ -379,7 +375,7 @@ export class Client {
       // Every wallet must begin a brief request for a fixed amount with the same attempt.
       const attempt = { retry, fence: retry > 0 || request.open || request.since || isReusable(request) ? fence : 0 };
       const purchase = nextAttempt(request, parseAddress(payer), this.#timekeeper.now(), attempt, lifetimeMs);
-      if (!isGuarded(this.network, request) || !this.#nodes.declines.has(purchaseId(purchase))) return purchase;
+      if (!marksRequest(request.salt) || !this.#nodes.declines.has(purchaseId(purchase))) return purchase;
     }
   }
 
@@ -409,18 +405,49 @@ export class Client {
    * It throws a DeclinedError, an ExpiredError or an UndecidedError; see `safeToPayAfresh`.
    * Any other error is about the arguments or the signer, and means that this call sent nothing.
    * If the signer fails after a send, it stops sending and waits for what becomes of that one.
+   *
+   * If the purchase is an attempt at a request, and fails, the result speaks of the request: see `resolveAttempt`.
    */
   async pay(key: Signer, purchase: Purchase, options: LevelOptions = {}): Promise<ProvenReceipt> {
     checkSaved(purchase);
     if (!this.#parentOf(purchase)) this.#refuseRefund(purchase);
-    return this.#pay(key, purchase, options);
+    const receipt = await this.#payAttempt(key, purchase, options);
+    if (receipt.proof) return receipt;
+    throw new UndecidedError(NO_ID, `${receipt.id} has paid it, in a block that is pruned: payRequest returns that`);
   }
 
-  async #pay(key: Signer, purchase: Purchase, options: LevelOptions): Promise<ProvenReceipt> {
+  async #payAttempt(key: Signer | Hex[], purchase: Purchase, options: LevelOptions): Promise<RequestReceipt> {
     const { level = "final", signal } = checkMembers(options, LEVEL_OPTIONS);
-    const parent = this.#parentOf(purchase);
-    if (parent) return this.#raise(parent.receiptOf(purchase, { signal }), level, signal);
-    return this.#reach(this.#paying(key, purchase, signal), level);
+    const [parent, attempt] = [this.#parentOf(purchase), { ...purchase }];
+    if (parent) {
+      const kept = this.#raise(parent.receiptOf(purchase, { signal }), level, signal);
+      return kept.catch((no) => this.#resolve(attempt, no, 0, options));
+    }
+    const pursuit = this.#paying(key, purchase, signal);
+    return this.#reach(pursuit, level).catch((no) => this.#resolve(attempt, no, pursuit.refusedAt, options));
+  }
+
+  /**
+   * Says what the failure of one attempt, as `track` or `wait` threw it, means for its request. It ends as `payRequest`
+   * does, so a receipt is that of another attempt by the same account. If the request is open, and the failure does not
+   * rule out the account's other attempts, it throws an UndecidedError.
+   *
+   * It throws the failure as it is if that leaves the attempt itself open, or if the purchase is no attempt at a request that is paid once.
+   */
+  async resolveAttempt(attempt: Purchase, failure: unknown, options: LevelOptions = {}): Promise<RequestReceipt> {
+    return this.#resolve(attempt, failure, 0, checkMembers(options, LEVEL_OPTIONS));
+  }
+
+  async #resolve(attempt: Purchase, no: unknown, seq: number, options: LevelOptions): Promise<RequestReceipt> {
+    const { level = "final", signal } = options;
+    const request = verdictOn(no).why && requestOf(attempt);
+    if (!request) throw no;
+    const payer = parseAddress(attempt.payer);
+    return new RequestResolver(this.#forResolver(signal), request, payer, level).resolve(attempt, no, seq);
+  }
+
+  #forResolver(signal: AbortSignal | undefined): ResolverCalls {
+    return { ask: (question) => this.#awaitRequest(question, signal), now: () => this.#nodes.clock.now() };
   }
 
   /**
@@ -429,6 +456,7 @@ export class Client {
    * If a provisional receipt is taken back, it yields a step with the level "revoked" as soon as a node reports that,
    * and before anything that contradicts the receipt. The till must then stop showing the purchase as paid.
    * It goes on paying, so what follows is a new receipt at any level, or one of the errors of `pay`.
+   * It speaks only of this purchase: see `resolveAttempt`.
    */
   async *track(key: Signer, purchase: Purchase, options: LevelOptions = {}): AsyncGenerator<Progress, void> {
     const { level = "final", signal } = checkMembers(options, LEVEL_OPTIONS);
@@ -498,9 +526,15 @@ export class Client {
   async fenceFor(request: PaymentRequest, payer: string, options: Options = {}): Promise<number> {
     checkMembers(options, OPTIONS);
     request = readRequest(request);
-    return marksRequest(request.salt)
-      ? readFence(this, requestFenceKey(request, parseAddress(payer)), options.signal)
-      : 0;
+    if (!marksRequest(request.salt)) return 0;
+    const key = requestFenceKey(request, parseAddress(payer));
+    const proving = withTimeout(2 * this.#nodes.patienceMs, options.signal, (signal) =>
+      this.#timekeeper.awaitProof(signal),
+    );
+    const [proof, fence] = await Promise.allSettled([proving, readFence(this, key, options.signal)]);
+    // Only a proof can say that the chain has no fences.
+    if (fence.status === "fulfilled" && fence.value) return fence.value;
+    return proof.status === "fulfilled" ? readFence(this, key, options.signal) : NO_FENCE;
   }
 
   async #payRequest(
@@ -511,8 +545,8 @@ export class Client {
   ): Promise<RequestReceipt> {
     const calls: RequestCalls = {
       pursue: (purchase) => this.#paying(key, purchase, options.signal),
-      ask: (question) => this.#awaitRequest(question, options.signal),
-      now: () => this.#timekeeper.now(),
+      ...this.#forResolver(options.signal),
+      time: () => this.#timekeeper.now(),
       timekeeper: this.#timekeeper,
       noteFinal: (seq) => this.#seen.note("final", seq, true),
       nodes: this.#nodes,
@@ -535,15 +569,14 @@ export class Client {
 
   /**
    * Is `pay` for a purchase that another has signed. If a lane fails, it turns to the others that were signed for.
+   * A second tap on a request that the account has paid gets the first one's receipt.
    * The purchase is the wallet's word, so check the receipt with `paysRequest`.
    */
-  async relay(signed: SignedPurchase, options: LevelOptions = {}): Promise<ProvenReceipt> {
-    const { level = "final", signal } = checkMembers(options, LEVEL_OPTIONS);
+  async relay(signed: SignedPurchase, options: LevelOptions = {}): Promise<RequestReceipt> {
+    checkMembers(options, LEVEL_OPTIONS);
     const { purchase, payments } = checkSigned(signed);
-    const parent = this.#parentOf(purchase);
-    if (parent) return this.#raise(parent.receiptOf(purchase, { signal }), level, signal);
-    this.#refuseRefund(purchase);
-    return this.#reach(this.#paying([...payments], purchase, signal), level);
+    if (!this.#parentOf(purchase)) this.#refuseRefund(purchase);
+    return this.#payAttempt([...payments], purchase, options);
   }
 
   /**
@@ -690,7 +723,8 @@ export class Client {
     const chain: HoldChain = {
       network: this.network,
       time: this.time.bind(this),
-      pay: this.#pay.bind(this),
+      pay: async (key, purchase, { level = "final", signal }) =>
+        this.#reach(this.#paying(key, purchase, signal), level),
       wait: (id, options) => this.#wait(id, options, "ask those in reach"),
       hold: this.hold.bind(this),
       records: this.records.bind(this),

@@ -210,6 +210,7 @@ export class DeclinedError extends KestrelError {
 /** Another account has paid the request, so this one was not charged. `by` is locked or final. */
 export class RequestPaidError extends KestrelError {
   override name = "RequestPaidError";
+  readonly reason = "already_paid";
 
   constructor(readonly by: RequestReceipt) {
     super(`the request was already paid, by ${by.payer}`);

@@ -4,7 +4,7 @@ import type { Address, Hex, PaymentRequest, ProvenReceipt } from "./api.js";
 import { Tag, bytes20, bytes32, hash } from "./bytes.js";
 import type { ClientCalls } from "./client-calls.js";
 import { ownAttemptExpired } from "./declines.js";
-import { type DeclinedError, NO_ID, UndecidedError } from "./errors.js";
+import { NO_ID, UndecidedError } from "./errors.js";
 import type { Network } from "./network.js";
 import { recordKey } from "./records.js";
 import { isReusable, requestId } from "./request.js";
@@ -18,7 +18,7 @@ const [FENCES_TABLE, CODE_FENCES_TABLE] = [13, 15];
 const FENCES_SINCE = 5;
 const [MOST_EXPIRED, MOST_OVERTAKEN] = [3, 8];
 
-/** What an attempt names while no fence is known of. That is zero on a chain that has none. */
+/** What an attempt names while no fence is known of. That is zero on a chain that seems to have none, which only `awaitProof` proves. */
 export const firstFence = (network: Network): number => (network.committee.protocol >= FENCES_SINCE ? NO_FENCE : 0);
 
 const keyIn = (table: number, account: Address, subject: Uint8Array) =>
@@ -47,15 +47,6 @@ export async function readFence(
   // No node can turn an attempt into a withdrawal, or into one that does not fence.
   return /^0x[0-9a-f]{8}$/.test(value) && Number(value) > WITHDRAWAL ? Number(value) : NO_FENCE;
 }
-
-/** A decline on a chain without fences, where an attempt that an earlier call left undecided can still pay. */
-export class UnfencedDecline extends Error {
-  constructor(decline: DeclinedError) {
-    super(`${decline.message}, but before version 5 of the protocol that does not rule out an earlier attempt`);
-  }
-}
-
-export const unfenced = (decline: DeclinedError) => new UndecidedError(NO_ID, new UnfencedDecline(decline));
 
 /** Counts the attempts of one call that have decided nothing, and throws once it is not worth another. */
 export class Patience {

@@ -9,7 +9,7 @@ import type { Network } from "./network.js";
 import type { LevelOptions, Options } from "./options.js";
 import { isPruned } from "./parent.js";
 import type { Signer } from "./signer.js";
-import { safeToPayAfresh } from "./verdict.js";
+import { neverExecutes } from "./verdict.js";
 
 /** The pause before asking an index again that is behind. */
 export const INDEX_POLL_MS = 100;
@@ -43,7 +43,7 @@ export async function confirmIndexed(
     // An index calls a payment sealed only if it is asked at that level.
     const found = isPruned(error) && (await index.payment(listed.id, { level }, options).catch(() => undefined));
     if (found && rank(found.payment.level) >= rank(level)) return { ...listed, level: found.payment.level };
-    if (!safeToPayAfresh(error)) throw error;
+    if (!neverExecutes(error)) throw error;
   }
   throw new ProofError(`the index lists the payment ${listed.id} otherwise than the chain does`);
 }

@@ -190,7 +190,7 @@ export class Keys {
 
   /** Returns what a keyring's times leave out. They are compared with the present, so even the latest halt counts. */
   async #halted(ring: Keyring, signal: AbortSignal | undefined): Promise<number> {
-    if (!(ring.recovery_due ?? ring.next_guardian_due) || this.#chain.network.committees.at(-1)!.protocol < 4) return 0;
+    if (!(ring.recovery_due ?? ring.next_guardian_due)) return 0;
     const { records } = await this.#chain.records([haltsKey()], { level: "provisional", signal });
     return Number(records[0]?.value ?? 0);
   }
@@ -198,7 +198,7 @@ export class Keys {
   /** Names the origins of all that may go with a key. */
   async #descendants(keys: AccountKeys, sponsor: Hex, signal: AbortSignal | undefined): Promise<Hex[]> {
     const names = originsOf(keys);
-    if (names.length === 0 || this.#chain.network.committees.at(-1)!.protocol < 4) return [];
+    if (names.length === 0) return [];
     const { records } = await this.#chain.records(names, { level: "provisional", signal });
     return records.filter(({ value }) => readSponsors(value).includes(sponsor)).map(({ key }) => key);
   }

@@ -269,6 +269,10 @@ export function verifyAnchor(network: Network, { headers, certificate }: Anchor)
   if (!signedBy(committee, proposer, proposalDigest(network, header), header.signature)) {
     throw new ProofError(`its proposer did not sign partial block ${header.seq}`);
   }
+  // A genesis has the same id without its version, so only the headers give away a node that has left that out.
+  if ((header.version ?? 0) > committee.protocol) {
+    throw new ProofError(`partial block ${header.seq} is of a later version than its epoch is said to run`);
+  }
   if (header.slot > (network.committees.find(({ epoch }) => epoch > committee.epoch)?.baseSlot ?? Infinity)) {
     throw new ProofError(`partial block ${header.seq} is dated after epoch ${committee.epoch}`);
   }

@@ -89,7 +89,6 @@ export class PayoutError extends KestrelError {
 
 const [PAYOUT_TABLE, ROW_TABLE] = [5, 6];
 /** The first version of the protocol that has payouts. */
-const PAYOUTS_SINCE = 3;
 /** How many rows may be on their way at once, and how often one may expire before the run stops. */
 const [MOST_OPEN, ATTEMPTS] = [512, 3];
 /** Beyond this time a row narrows the window. That can double before it shows, which must still fit a purchase's lifetime. */
@@ -303,9 +302,6 @@ export class PayoutRun {
   async #plan(): Promise<State | undefined> {
     const [client, signal] = [this.client, this.options.signal];
     const { balance } = await client.balance(this.#account, { level: "locked", signal });
-    const { protocol } = client.network.committee;
-    if (protocol < PAYOUTS_SINCE)
-      throw new KestrelError(`the chain runs version ${protocol} of the protocol, which has no payouts`);
     const means = await meansOf(client, this.key, BigInt(balance), { signal });
     await this.#cleanId();
     const state = await this.#recallEarlierRuns();

@@ -26,7 +26,7 @@ import type { PaymentProof } from "./refund-proof.js";
 import { attemptUncapped } from "./refund-version4.js";
 import { type RefundChain, type RefundIndex, Refundable, isBehind } from "./refundable.js";
 import { type Signer, accountOf, keyAddress } from "./signer.js";
-import { safeToPayAfresh, verdictOn } from "./verdict.js";
+import { neverExecutes, verdictOn } from "./verdict.js";
 import { sleep } from "./wait.js";
 
 /**
@@ -151,7 +151,7 @@ export class Refunder {
   #confirmOriginal(): Promise<ProvenReceipt | "pruned"> {
     return this.client.confirm(this.#of.original, "locked").catch((error) => {
       if (isPruned(error)) return "pruned"; // The key may not need it.
-      if (!safeToPayAfresh(error)) throw error;
+      if (!neverExecutes(error)) throw error;
       throw new ProofError(`the index lists the payment ${this.#of.id} otherwise than the chain does`);
     });
   }

@@ -7,8 +7,8 @@ import { parseAddress } from "./money.js";
 import type { Network } from "./network.js";
 import { checkSwitches } from "./options.js";
 import { type PartOrder, parseParts } from "./parts.js";
-import { LONGEST_LIFETIME_MS, REQUEST_MARK, marksRequest, randomSalt } from "./purchase.js";
-import { LONGEST_REQUEST_DAYS, NEVER, badLifetime, checkRequest, isPlain, savableRequest, termsOf } from "./request.js";
+import { LONGEST_LIFETIME_MS, REQUEST_MARK, randomSalt } from "./purchase.js";
+import { LONGEST_REQUEST_DAYS, NEVER, badLifetime, checkRequest, savableRequest, termsOf } from "./request.js";
 import { checkHoldMs } from "./sale.js";
 
 /** What a shop wants to be paid for one order. */
@@ -30,13 +30,8 @@ export interface Sale {
 }
 
 export const REQUEST_LIFETIME_MS = 50_000;
-/** The first version of the protocol in which a request is paid once. */
-const PAID_ONCE_SINCE = 3;
-const NONCES_SINCE = 5;
-
-/** Whether the ledger lets the request be paid only once. */
-export const isGuarded = (network: Network, { salt }: PaymentRequest): boolean =>
-  marksRequest(salt) && network.committee.protocol >= PAID_ONCE_SINCE;
+/** The one version that takes payments and has no nonces. An earlier one is only what a node has made of the genesis. */
+const WITHOUT_NONCES = 4;
 
 /** Returns the terms that every purchase has, with a new salt. */
 export function plainTerms(
@@ -66,18 +61,12 @@ export function newRequest(network: Network, sale: Sale, now: number): PaymentRe
     ...(reusable && { expiry: NEVER }),
     salt: `${REQUEST_MARK}${randomSalt().slice(REQUEST_MARK.length)}`,
     // A random reference does as well, and so does each use's own salt.
-    nonce: sale.reference && !reusable && network.committee.protocol >= NONCES_SINCE ? randomSalt() : undefined,
+    nonce: sale.reference && !reusable && network.committee.protocol !== WITHOUT_NONCES ? randomSalt() : undefined,
     since: lifetimeMs < LONGEST_LIFETIME_MS ? 0 : Math.ceil(now / 1000),
     open,
     parts: parseParts(sale.parts),
     hold_seconds: holdMs === undefined ? 0 : Math.ceil(checkHoldMs(holdMs) / 1000),
   });
   checkRequest(request);
-  if (!isPlain(request) && !isGuarded(network, request)) {
-    throw new MalformedError(
-      `the chain runs version ${network.committee.protocol} of the protocol, ` +
-        "in which a request has a fixed amount, one payee and a lifetime under a minute",
-    );
-  }
   return savableRequest(request);
 }

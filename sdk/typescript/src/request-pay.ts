@@ -14,19 +14,8 @@ import type {
 } from "./api.js";
 import { bytes32, fromHex, millionths, toBigInt } from "./bytes.js";
 import type { ClientCalls } from "./client-calls.js";
-import {
-  DeclinedError,
-  DeniedError,
-  ExpiredError,
-  LostError,
-  MalformedError,
-  NO_ID,
-  RequestExpiredError,
-  RequestPaidError,
-  RpcError,
-  UndecidedError,
-} from "./errors.js";
-import { Patience, WITHDRAWAL, firstFence, readFence, requestFenceKey, unfenced } from "./fence.js";
+import { DeclinedError, DeniedError, MalformedError, NO_ID, UndecidedError } from "./errors.js";
+import { Patience, WITHDRAWAL, firstFence, readFence, requestFenceKey } from "./fence.js";
 import { checkLevel, rank } from "./level.js";
 import type { Nodes } from "./nodes.js";
 import { LEVEL_OPTIONS, type LevelOptions, checkMembers } from "./options.js";
@@ -43,12 +32,11 @@ import {
 } from "./purchase.js";
 import type { Pursuit } from "./pursuit.js";
 import { recordKey } from "./records.js";
-import { isGuarded } from "./request-new.js";
+import { RequestResolver, type ResolverCalls, hasAttempts, hasOneFirstAttempt } from "./request-resolve.js";
 import { type Attempt, isPlain, isReusable, purchaseOf, requestId } from "./request.js";
 import { type Signer, accountOf } from "./signer.js";
-import { type RequestQuestion, StillOpen } from "./till.js";
 import type { Timekeeper } from "./timekeeper.js";
-import { safeToPayAfresh, verdictOn } from "./verdict.js";
+import { verdictOn } from "./verdict.js";
 
 export interface PayOptions extends LevelOptions {
   /** Is added to the amount of an open request: a tip, or all that is paid if the request names no amount. */
@@ -64,6 +52,7 @@ export interface PayOptions extends LevelOptions {
 /** How far a shop's idea of the chain's time may be ahead of a wallet's. */
 const CLOCK_TOLERANCE_MS = 10_000;
 const REQUEST_TABLE = 4;
+const CLOSING_REASONS: unknown[] = ["already_paid", "request_cancelled"];
 
 const keyOf = (request: PaymentRequest) => recordKey(REQUEST_TABLE, bytes32(requestId(request)));
 const newRetry = () => Number(toBigInt(randomBytes(4))) || 1;
@@ -124,8 +113,8 @@ export async function isUnrecorded(
   return records.length === 0 && as_of.seq >= seq && (await client.time({ signal })) < (request.expiry - 1) * 1000;
 }
 
-/** Whether one payer's purchases with different ids may pay the request, so that none of them speaks for it. */
-export const hasAttempts = (request: PaymentRequest): boolean => marksRequest(request.salt) && !isReusable(request);
+/** Whether an attempt expires by the wallet's idea of the time. By too late a time it could outlast a fence. */
+const setsOwnExpiry = (request: PaymentRequest): boolean => !!request.since || isReusable(request);
 
 /** Names the attempt only if its fate is that of the payment. */
 export function undecidedAttempt(request: PaymentRequest, failure: UndecidedError): UndecidedError {
@@ -135,13 +124,13 @@ export function undecidedAttempt(request: PaymentRequest, failure: UndecidedErro
 }
 
 /** What a RequestPayment needs beyond the client's public calls. */
-export interface RequestCalls {
+export interface RequestCalls extends ResolverCalls {
   pursue(purchase: Purchase): Pursuit;
-  ask(question: RequestQuestion): Promise<RequestReceipt>;
-  now(): number;
+  /** Throws unless the time is known. */
+  time(): number;
   timekeeper: Pick<Timekeeper, "beginProof" | "awaitProof">;
   noteFinal(seq: number): void;
-  nodes: Pick<Nodes, "advisor" | "ahead" | "logins" | "patienceMs" | "checkProtocol">;
+  nodes: Pick<Nodes, "advisor" | "ahead" | "logins" | "patienceMs">;
 }
 
 /**
@@ -155,6 +144,7 @@ export class RequestPayment {
   readonly #payer: Hex;
   readonly #extra: bigint;
   readonly #patience: Patience;
+  readonly #resolver: RequestResolver;
   /** The device's time, and the chain's at the first attempt. */
   readonly #calledAt = Date.now();
   #began = 0;
@@ -175,6 +165,7 @@ export class RequestPayment {
     ({ level: this.#level, extra: this.#extra } = readPayOptions(options));
     this.#payer = accountOf(key);
     this.#patience = new Patience(calls.noteFinal);
+    this.#resolver = new RequestResolver(calls, request, this.#payer, this.#level);
   }
 
   async run(): Promise<RequestReceipt> {
@@ -192,8 +183,8 @@ export class RequestPayment {
     const { request } = this;
     this.#began = await this.client.time({ signal: this.options.signal });
     const first = this.#nextAttempt();
-    if (request.since || isReusable(request) || (request.open && !this.calls.nodes.ahead))
-      this.fence ||= this.#firstFence;
+    if (setsOwnExpiry(request)) void this.calls.timekeeper.beginProof();
+    if (setsOwnExpiry(request) || (request.open && !this.calls.nodes.ahead)) this.fence ||= this.#firstFence;
     // Looking first costs a round trip, and may spare a prompt and a decline.
     for (
       let looks = !!request.since || (this.fence > 0 && mayPrompt(this.key));
@@ -208,22 +199,17 @@ export class RequestPayment {
   #nextAttempt(): Purchase {
     // With a random retry, nobody can have foreseen the fence that its decline puts up.
     const attempt = { extra: this.#extra, retry: this.fence ? newRetry() : this.#retry, fence: this.fence };
-    return nextAttempt(this.request, this.#payer, this.calls.now(), attempt, lifetimeFor(this.key));
+    return nextAttempt(this.request, this.#payer, this.calls.time(), attempt, lifetimeFor(this.key));
   }
 
   /** Gives nothing if an attempt is called for, once that is ready to be made. */
   async #look(latest: Purchase): Promise<RequestReceipt | undefined> {
-    const [{ request, calls }, { signal }, skipped] = [this, this.options, this.#skipped];
+    const skipped = this.#skipped;
     const fence = this.fence && this.fence !== WITHDRAWAL ? this.#readFence() : this.fence;
     this.#skipped = 0;
-    if (request.since) void calls.timekeeper.beginProof();
-    const paid = isReusable(request) ? undefined : await this.#verdictSoFar(latest, skipped);
-    if (paid) return paid;
-    this.fence = await fence;
-    // By too late a time, the attempt could outlast a fence.
-    if (request.since)
-      await calls.timekeeper.awaitProof(signal).catch((failure) => Promise.reject(new UndecidedError(NO_ID, failure)));
-    return undefined;
+    const paid = isReusable(this.request) ? undefined : await this.#resolver.askSoFar(latest, skipped);
+    if (!paid) this.fence = await fence;
+    return paid;
   }
 
   /** Logs in only once that is known to be worth a prompt. Only a printed code's fence can need it. */
@@ -240,12 +226,18 @@ export class RequestPayment {
 
   /** Gives nothing if only another attempt can decide. */
   async #attempt(): Promise<RequestReceipt | undefined> {
+    if (setsOwnExpiry(this.request)) {
+      await this.calls.timekeeper.awaitProof(this.options.signal).catch((failure) => {
+        throw this.request.since ? new UndecidedError(NO_ID, failure) : failure;
+      });
+      this.fence ||= this.#firstFence;
+    }
     const purchase = this.#nextAttempt();
     const pursuit = this.calls.pursue(purchase);
     const earlier = await this.#lookUp(pursuit);
-    const closes = earlier?.reason === "already_paid" || earlier?.reason === "request_cancelled";
+    const closes = CLOSING_REASONS.includes(earlier?.reason);
     if (earlier?.outcome === "declined" && !closes && earlier.level !== "provisional") return this.#moveOn(earlier);
-    const paid = this.#skipped && !earlier && (await this.#verdictSoFar(purchase, this.#skipped));
+    const paid = this.#skipped && !earlier && (await this.#resolver.askSoFar(purchase, this.#skipped));
     if (paid) return paid;
     this.#skipped = 0;
     this.options.onAttempt?.(purchase);
@@ -255,36 +247,31 @@ export class RequestPayment {
       if (no instanceof DeclinedError && marksRequest(this.request.salt))
         return this.#afterDecline(purchase, no, pursuit.accepted);
       if (!hasAttempts(this.request) || !verdictOn(no).why) throw no;
-      // Neither an expiry nor a denial rules out another call's attempt. All those at a brief request expire together.
-      const paid = await this.#verdictBeside(no, purchase, pursuit.refusedAt);
+      const paid = await this.#resolver.after(purchase, no, pursuit.refusedAt);
       if (paid) return paid;
-      if (no instanceof DeniedError || !this.request.since) throw no;
+      if (no instanceof DeniedError) throw no;
       return void this.#patience.bearExpiry();
     }
   }
 
-  /** Says what an attempt's final decline means for the request. */
+  /** Makes another attempt wherever a decline does not speak for the request, and a later one could. */
   async #afterDecline(purchase: Purchase, no: DeclinedError, accepted: boolean): Promise<RequestReceipt | undefined> {
     const [{ request }, decline] = [this, no.receipt];
-    if (no.reason === "already_paid") return this.#verdict(purchase);
-    if (no.reason === "request_cancelled") throw no;
     if (no.reason === "overtaken") {
       this.#patience.bearOvertaking(decline);
       return this.#moveOn(decline);
     }
-    let alone = true;
-    if (!this.fence && !isReusable(request)) {
-      const paid = await this.#verdictBeside(no, purchase, decline.seq);
+    // An attempt that names a fence is this call's own, so its decline is news.
+    const speaks = isReusable(request) || (this.fence > 0 && !CLOSING_REASONS.includes(no.reason));
+    if (!speaks) {
+      const paid = await this.#resolver.after(purchase, no, 0);
       if (paid) return paid;
-      // At a brief request for a fixed amount, there is no other attempt until this one has been declined.
-      alone = !request.since && !request.open && (this.#retry === 0 || !this.#firstFence);
-      const earlier = !request.since && this.#isEarlier(decline, accepted);
-      if (earlier) await this.calls.nodes.checkProtocol();
-      if ((earlier && isGuarded(this.client.network, request)) || (!alone && this.#firstFence))
+      const mayBeOld = !request.since && this.#isEarlier(decline, accepted);
+      if (mayBeOld || (this.#firstFence && (this.#retry > 0 || !hasOneFirstAttempt(request))))
         return this.#moveOn(decline);
     }
     this.options.onDeclined?.(decline);
-    throw alone ? no : unfenced(no);
+    throw speaks ? no : this.#resolver.whileOpen(no);
   }
 
   /**
@@ -299,36 +286,19 @@ export class RequestPayment {
   /** Looks for an earlier call's receipt. That is only worth a round trip if signing may prompt a person, or such a call is known of. */
   async #lookUp(pursuit: Pursuit): Promise<ProvenReceipt | undefined> {
     const [{ request }, { advisor, ahead, patienceMs }] = [this, this.calls.nodes];
-    if (this.fence || !isGuarded(this.client.network, request) || request.since || isReusable(request))
-      return undefined;
+    if (this.fence || !hasAttempts(request) || request.since) return undefined;
     if (this.#retry > 0) return pursuit.lookUp(patienceMs);
     return mayPrompt(this.key) && !ahead ? pursuit.lookUp(2 * advisor.usualLimit("acceptance")) : undefined;
-  }
-
-  /** Is `#verdictSoFar`, but throws an attempt's no in place of a verdict that only agrees with it. */
-  async #verdictBeside(no: unknown, latest: Purchase, seq: number): Promise<RequestReceipt | undefined> {
-    return this.#verdictSoFar(latest, seq).catch((failure) => {
-      const cause = failure instanceof UndecidedError && failure.cause;
-      // Before version 3 a payer has only one attempt.
-      const unguarded =
-        cause instanceof RpcError && cause.reason === "no_method" && !isGuarded(this.client.network, this.request);
-      throw unguarded || (failure instanceof ExpiredError && safeToPayAfresh(no)) ? no : failure;
-    });
   }
 
   /** Sends nothing, and tells what the successor has kept. */
   async #inEndedChain(): Promise<RequestReceipt> {
     const { request, options } = this;
     const first = purchaseOf(request, this.#payer, { extra: this.#extra, expiry: request.expiry });
-    if (!isPlain(request) || this.fence === WITHDRAWAL) return this.#verdict(first);
-    try {
-      const receipt = await this.client.pay(this.key, first, { level: this.#level, signal: options.signal });
-      options.onProgress?.(receipt);
-      return receipt;
-    } catch (failure) {
-      if (safeToPayAfresh(failure) && hasAttempts(request)) return this.#verdict(first);
-      throw failure;
-    }
+    if (!isPlain(request) || this.fence === WITHDRAWAL) return this.#resolver.ask(first);
+    const receipt = await this.client.pay(this.key, first, { level: this.#level, signal: options.signal });
+    options.onProgress?.(receipt);
+    return receipt;
   }
 
   async #follow(pursuit: Pursuit): Promise<RequestReceipt> {
@@ -338,24 +308,5 @@ export class RequestPayment {
       if (step.level !== "revoked" && rank(step.level) >= rank(this.#level)) return step;
     }
     return pursuit.reach(this.#level);
-  }
-
-  /** Is `#verdict`, but gives nothing if the request is still open at a node that has reached the seq. */
-  async #verdictSoFar(latest: Purchase, seq: number): Promise<RequestReceipt | undefined> {
-    const over = this.calls.now() >= this.request.expiry * 1000;
-    return this.#verdict(latest, over ? undefined : seq).catch((failure) =>
-      failure instanceof StillOpen ? undefined : Promise.reject(failure),
-    );
-  }
-
-  /** Says what the request's state means for this payer. Without `openAt` it waits until that is paid or expired. */
-  async #verdict(latest: Purchase, openAt?: number): Promise<RequestReceipt> {
-    const [id, level] = [purchaseId(latest), this.#level === "provisional" ? "locked" : this.#level] as const;
-    const receipt = await this.calls.ask({ request: this.request, level, openAt }).catch((failure) => {
-      if (failure instanceof RequestExpiredError) throw failure.lost ? new LostError(id) : new ExpiredError(id);
-      throw failure instanceof StillOpen ? failure : new UndecidedError(id, failure);
-    });
-    if (receipt.payer !== this.#payer) throw new RequestPaidError(receipt);
-    return receipt;
   }
 }

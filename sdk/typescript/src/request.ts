@@ -4,6 +4,7 @@ import type { Amount, Execution, Hex, PaymentRequest, Purchase } from "./api.js"
 import { Tag, bytes20, bytes32, bytes8, flag, fromHex, hash, join, millionths, toHex, u32, u8 } from "./bytes.js";
 import { AlteredError, MalformedError } from "./errors.js";
 import { Fields, encodeParts, parseParts, sumOf } from "./parts.js";
+import { totalOf } from "./postings.js";
 import { checkPayee, encodeTerms, isReserved, marksRequest, purchaseId, savable } from "./purchase.js";
 import { checkHoldMs, encodeNonce, saleOf, withSale } from "./sale.js";
 
@@ -191,13 +192,42 @@ export function purchaseOf(request: PaymentRequest, payer: Hex, attempt: Attempt
   return savable(purchase);
 }
 
+/** Undoes `purchaseOf`, if the purchase is an attempt at a request that is paid once. */
+export function requestOf(purchase: Purchase): PaymentRequest | undefined {
+  const { chain_id, payee, reference, salt } = purchase;
+  if (!marksRequest(salt) || !["sale", "hold", undefined].includes(purchase.details?.kind)) return undefined;
+  const { parts, hold_until, nonce, request: added } = saleOf(purchase);
+  const terms = new Fields(added ? fromHex(added) : new Uint8Array(21));
+  const [open, extra] = [terms.number(1) === 1, BigInt(terms.amount())];
+  terms.take(4); // The retry.
+  const [since, until] = [terms.number(4), terms.number(4)];
+  const amount: Amount = `${BigInt(totalOf(purchase)) - extra}`;
+  const expiry = since ? until : purchase.expiry;
+  const hold_seconds = hold_until && hold_until - purchase.expiry;
+  const request = termsOf({
+    chain_id,
+    payee,
+    amount,
+    reference,
+    expiry,
+    salt,
+    nonce,
+    since,
+    open,
+    parts,
+    hold_seconds,
+  });
+  const made = { ...purchase, id: purchaseId(purchase) };
+  return attemptsRequest(made, request) ? request : undefined;
+}
+
 /** Whether a receipt says that somebody paid this request. It checks no proof. */
 export function paysRequest(receipt: Execution, request: PaymentRequest): boolean {
   return receipt.outcome === "paid" && attemptsRequest(receipt, request);
 }
 
 /** Whether a receipt is that of an attempt to pay this request, whatever its outcome. */
-export function attemptsRequest(receipt: Execution, stored: PaymentRequest): boolean {
+export function attemptsRequest(receipt: Omit<Purchase, "chain_id"> & { id: Hex }, stored: PaymentRequest): boolean {
   const request = typedTerms(stored);
   if (receipt.salt !== request.salt || isReusable(request)) return false;
   try {

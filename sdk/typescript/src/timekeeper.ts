@@ -2,6 +2,7 @@ import type { Block } from "./api.js";
 import { TIME_TOLERANCE_MS } from "./clock.js";
 import { LAST_LOOK_MS } from "./connection.js";
 import { ClosedError, NoTimeError, ProofError, StaleError } from "./errors.js";
+import { firstFence } from "./fence.js";
 import { verifyAnchor } from "./network.js";
 import type { Nodes } from "./nodes.js";
 import { SLOT_MS } from "./purchase.js";
@@ -23,7 +24,7 @@ const MOST_LEAD_MS = 3000;
 export class Timekeeper {
   #asking: Promise<boolean> | undefined;
   #askedAt = 0;
-  #proving: Promise<void> | undefined;
+  #proving: Promise<boolean> | undefined;
   #timer: ReturnType<typeof setTimeout> | undefined;
 
   constructor(private readonly nodes: Nodes) {}
@@ -82,11 +83,14 @@ export class Timekeeper {
     return this.#known();
   }
 
-  /** Resolves once a final block is near the clock's time. The device's clock is no witness, since it may be fast. */
+  /**
+   * Resolves once a final block is near the clock's time. The device's clock is no witness, since it may be fast.
+   * While the chain seems to have no fences, that block must be a new one, whose header shows that it still has none.
+   */
   async awaitProof(signal: AbortSignal | undefined): Promise<void> {
     for (; ; await this.time(signal)) {
-      await abortable(this.beginProof(), signal);
-      if (this.nodes.clock.leadMs() <= TIME_TOLERANCE_MS) return;
+      const shown = await abortable(this.beginProof(), signal);
+      if (this.nodes.clock.leadMs() <= TIME_TOLERANCE_MS && (shown || this.#hasFences)) return;
       await sleep(SLOT_MS, signal);
     }
   }
@@ -98,15 +102,19 @@ export class Timekeeper {
     return this.#known() - Math.max(this.nodes.clock.leadMs() - USUAL_LEAD_MS, 0);
   }
 
-  /** Lets the question of `awaitProof` go out beside another. It never rejects. */
-  beginProof(): Promise<void> {
-    const end = () => (this.#proving = undefined);
-    return (this.#proving ??= this.#prove().then(end, end));
+  /** Lets the question of `awaitProof` go out beside another. It resolves to whether that succeeded. */
+  beginProof(): Promise<boolean> {
+    const end = (shown: boolean) => () => ((this.#proving = undefined), shown);
+    return (this.#proving ??= this.#prove().then(end(true), end(false)));
+  }
+
+  get #hasFences(): boolean {
+    return firstFence(this.nodes.network!) !== 0;
   }
 
   async #prove(): Promise<void> {
     const { clock } = this.nodes;
-    if (clock.leadMs() <= USUAL_LEAD_MS) return;
+    if (clock.leadMs() <= USUAL_LEAD_MS && this.#hasFences) return;
     const tour = new Tour(this.nodes, undefined);
     await tour.read(async (link) => {
       const { anchor, as_of } = await tour.call<Block>(link, "kestrel_block", {});

@@ -1,9 +1,17 @@
 // What a client may conclude about a payment. It is Go's internal/verdict, and both play that package's cases.txt.
 
 import type { Level } from "./api.js";
-import { DeclinedError, DeniedError, ExpiredError, RequestPaidError, UndecidedError, UnprovenError } from "./errors.js";
-import { UnfencedDecline } from "./fence.js";
+import {
+  DeclinedError,
+  DeniedError,
+  ExpiredError,
+  NO_ID,
+  RequestPaidError,
+  UndecidedError,
+  UnprovenError,
+} from "./errors.js";
 import { rank } from "./level.js";
+import { marksRequest } from "./purchase.js";
 
 /** What a client has checked against the validators' keys, apart from a denial and a claim of an expiry. */
 export interface Evidence {
@@ -52,12 +60,28 @@ export function decide(evidence: Evidence): Verdict {
   return once(receipt.level, looseId ? "locked" : "provisional", { answer: "paid" });
 }
 
+/** The end of one attempt at a request or a hold, while another may still execute. It is the cause of an UndecidedError. */
+class FailedAttempt extends Error {
+  constructor(override readonly cause: unknown) {
+    super(`this attempt has failed (${cause}), but that does not rule out another`);
+  }
+}
+
+export const othersMayPay = (no: unknown) => new UndecidedError(NO_ID, new FailedAttempt(no));
+
+/** Whether a decline says that its request has another attempt, which may be the same account's. */
+const pointsToAnotherAttempt = ({ reason, receipt }: DeclinedError): boolean =>
+  (reason === "already_paid" || reason === "overtaken") && marksRequest(receipt.salt);
+
 /** Judges the error that a pursuit has ended with. That has waited for the level that was wanted. */
-export function verdictOn(error: unknown): Verdict {
+export function verdictOn(error: unknown, othersOpen = false): Verdict {
   const wanted = "final";
-  const othersOpen = error instanceof UndecidedError && error.cause instanceof UnfencedDecline;
-  if (error instanceof DeclinedError || othersOpen)
+  if (error instanceof UndecidedError && error.cause instanceof FailedAttempt)
+    return verdictOn(error.cause.cause, true);
+  if (error instanceof DeclinedError) {
+    othersOpen ||= pointsToAnotherAttempt(error);
     return decide({ wanted, receipt: { outcome: "declined", level: wanted }, othersOpen });
+  }
   if (error instanceof RequestPaidError)
     return decide({ wanted, receipt: { outcome: "paid", level: wanted }, rival: true });
   return decide({
@@ -65,10 +89,18 @@ export function verdictOn(error: unknown): Verdict {
     absent: error instanceof ExpiredError ? wanted : undefined,
     saidExpired: error instanceof UndecidedError && error.cause instanceof UnprovenError,
     denied: error instanceof DeniedError,
+    othersOpen,
   });
 }
 
-/** Whether an error means that the purchase was not paid and never will be, so that another may take its place. */
+/** Whether an error proves that of one purchase, whatever became of its request. */
+export const neverExecutes = (error: unknown): boolean =>
+  error instanceof DeclinedError || error instanceof ExpiredError;
+
+/**
+ * Whether an error from `pay`, `relay` or `payRequest` means that the account has not paid and never will, so that another
+ * payment may take its place. `track` and `wait` follow one attempt, so give their errors to `resolveAttempt` first.
+ */
 export function safeToPayAfresh(error: unknown): error is DeclinedError | ExpiredError | RequestPaidError {
   return verdictOn(error).answer === "no";
 }

@@ -89,7 +89,7 @@ const declining = (reason: sdk.Reason) => ({
   network: { chainId: network.chainId, committee: { protocol: 5 } },
   records: async () => ({ records: [] }),
   timekeeper: { beginProof() {}, async awaitProof() {} },
-  pay: () => Promise.reject(new sdk.DeclinedError({ reason } as sdk.ProvenReceipt)),
+  pay: () => Promise.reject(new sdk.DeclinedError({ reason, salt: purchase(0).salt } as sdk.ProvenReceipt)),
 });
 
 test("only the ledger's decline shows that a hold is closed", async () => {
@@ -210,18 +210,33 @@ test("a capture that an earlier call makes during the probe is not called a no",
 });
 
 test("a client's only node cannot misstate a hold", async () => {
-  const said = (lie: object, protocol = 4) => ({
-    network: { ...network, committee: { protocol } },
+  const said = (lie: object) => ({
+    network: { ...network, committee: { protocol: 4 } },
     hold: async () => ({ ...untouched, ...lie, unproven: true }),
   });
   const index = { hold: async () => ({ payment: { hold: { held: "100" } } }) };
   const parts = [{ payee: payer.address, amount: "99" }];
   for (const second of [undefined, index]) {
     await assert.rejects(capture(said({ held: "1" }), { all: true }, "final", second), /only a node's word/);
-    await assert.rejects(capture(said({ parts }, 3), { amount: 100n }, "final", second), /only a node's word/);
   }
   assert.equal((await capture(said({}), { all: true }, "final", index)).amount, "100");
   assert.equal((await capture(said({ parts }), { amount: 100n })).amount, "1");
+});
+
+test("a node's word about a hold refuses a capture only if the index agrees", async () => {
+  const made = await capture({ hold: async () => untouched }, { amount: 60n });
+  const script = { hold: async () => ({ ...untouched, held: "10", unproven: true }), confirm: async () => made };
+  const again = (hold?: object, ...steps: object[]) =>
+    capture(
+      script,
+      { amount: 60n },
+      "final",
+      hold && { hold: async () => ({ payment: { ...untouched, hold }, steps }) },
+    );
+  await assert.rejects(again(), sdk.UndecidedError);
+  await assert.rejects(again({ state: "open", held: "100" }), sdk.UndecidedError);
+  await assert.rejects(again({ state: "open", held: "10" }), { reason: "exceeds_hold" });
+  assert.deepEqual(await again({ state: "captured" }, made), made);
 });
 
 test("a slow receipt proves a hold that no second node can confirm", async (t) => {

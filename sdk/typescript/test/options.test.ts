@@ -72,6 +72,7 @@ test("a client refuses an option that it does not know, in every call", { timeou
     fenceFor: [purchase(0), payer.address, none],
     lanes: [],
     relay: [none, none],
+    resolveAttempt: [purchase(0), undefined, none],
     payOut: [payer, new Bag({ id: "a", rows: [sale] }), none],
     refund: [payer, index, new Bag({ payment: id, all: true }), none],
     capture: [payer, index, new Bag({ hold: id, all: true }), none],

@@ -36,3 +36,25 @@ test("with a node down, the README's wallet does not keep a declined link", { ti
   await scan({ amount: undefined, open: true, reusable: true }); // This wallet has no amount to give.
   assert.deepEqual((await scan({ reference: "tea" })).slice(0, 2), ["paid", "tea"]);
 });
+
+test("the README's wallet forgets a scan only if it has an answer, or never can get one", async () => {
+  const uri = sdk.formatRequest({
+    ...{ chain_id: `0x${"11".repeat(32)}`, payee: sdk.Key.generate().address, amount: "1" },
+    ...{ reference: "order 17", expiry: 1_800_000_000, salt: "0x6b72020102030405" },
+  });
+  const run = async (localStorage: Record<string, string>, failure: Error) => {
+    const payRequest = async (_key: unknown, _request: unknown, { onAttempt }: sdk.PayOptions) => {
+      onAttempt!({} as sdk.Purchase);
+      throw failure;
+    };
+    const scope = { ...sdk, kestrel: { payRequest }, key: {}, localStorage, scannedUri: uri, console: { log() {} } };
+    await new Function(...Object.keys(scope), `return (async () => {${wallet}})()`)(...Object.values(scope));
+    return Object.keys(localStorage).filter((name) => name !== "purchase");
+  };
+  const dismissed = new sdk.SignerError("dismissed");
+  assert.deepEqual(await run({}, dismissed), []);
+  assert.deepEqual(await run({ uri }, dismissed), ["uri"]);
+  const pruned = new sdk.RpcError({ code: 1, message: "", data: { reason: "pruned", retry: "never" } });
+  assert.deepEqual(await run({ uri }, new sdk.UndecidedError("0x00", pruned)), [`unknown ${uri}`]);
+  assert.deepEqual(await run({ uri }, new sdk.UndecidedError("0x00", "a timeout")), ["uri"]);
+});

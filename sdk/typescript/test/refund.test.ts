@@ -75,7 +75,7 @@ class Shop {
       pay: this.#pay,
       learnEpoch: async () => {},
       records: () => assert.fail("no refund names a fence"),
-      timekeeper: { beginProof: async () => {}, awaitProof: async () => {} },
+      timekeeper: { beginProof: async () => true, awaitProof: async () => {} },
       noteFinal: () => {},
       provePaid: () => assert.fail("no refund needs a proof"),
       confirm: ({ id }: sdk.IndexedPayment) => this.confirm(id),

@@ -1,6 +1,5 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
 import * as sdk from "../src/index.js";
 import { Advisor } from "../src/advisor.js";
 import { Connection } from "../src/connection.js";
@@ -73,6 +72,14 @@ test("a wallet is told of the request, and not of one attempt", { timeout: 180_0
     await assert.rejects(client.payRequest(key, bill, { onAttempt, signal: stop.signal }), sdk.UndecidedError);
     return attempts.at(-1)!;
   };
+  /** That is the end of a use of a code, but leaves the other attempts at a request open. */
+  const isOvertaken = async (key: sdk.Signer, held: sdk.Purchase, bill: sdk.PaymentRequest) => {
+    const failure = await client.pay(key, held).catch((failure) => failure);
+    const own = await client.wait(sdk.purchaseId(held)).catch((failure) => failure);
+    assert.equal(own.reason, "overtaken");
+    assert.equal(failure.name, sdk.isReusable(bill) ? "DeclinedError" : "UndecidedError");
+    assert.deepEqual([failure, own].map(sdk.safeToPayAfresh), [sdk.isReusable(bill), sdk.isReusable(bill)]);
+  };
   const sales = [{}, { open: true }, { lifetimeMs: 86_400_000 }, { reusable: true }];
 
   await t.test("a decline is safe at once, and rules out an attempt that was held back", async () => {
@@ -87,7 +94,7 @@ test("a wallet is told of the request, and not of one attempt", { timeout: 180_0
       const held = await holdBack(poor, bill, bill.since ? 0 : 1);
       await decline();
       await topUp(poor.address);
-      await assert.rejects(client.pay(poor, held), { reason: "overtaken" });
+      await isOvertaken(poor, held, bill);
       await client.payRequest(poor, bill);
     };
     await Promise.all(sales.map(check));
@@ -99,7 +106,7 @@ test("a wallet is told of the request, and not of one attempt", { timeout: 180_0
       const held = await holdBack(rich, bill);
       if (sdk.isReusable(bill)) return assert.rejects(client.cancelPurchase(rich, held), { reason: "overtaken" });
       await assert.rejects(client.cancelPayment(rich, bill), { reason: "withdrawn" });
-      await assert.rejects(client.pay(rich, held), { reason: "overtaken" });
+      await isOvertaken(rich, held, bill);
       const { id } = await client.pay(
         rich,
         client.purchaseFor(bill, rich.address, await client.fenceFor(bill, rich.address)),
@@ -107,6 +114,24 @@ test("a wallet is told of the request, and not of one attempt", { timeout: 180_0
       assert.equal((await client.cancelPayment(rich, bill)).id, id);
     };
     await Promise.all(sales.map(check));
+  });
+
+  await t.test("a gate is told of the request, whichever tap it relays", async () => {
+    const check = async (sale: object) => {
+      const [phone, bill] = [sdk.Key.generate(), client.newRequest({ payee, amount: 10n, ...sale })];
+      const tap = async (key: sdk.Key) => {
+        const purchase = client.purchaseFor(bill, key.address, await client.fenceFor(bill, key.address));
+        return sdk.signOffline(key, purchase, client.lanes());
+      };
+      const declined = await tap(phone);
+      assert.ok(sdk.safeToPayAfresh(await client.relay(declined).catch((no) => no)));
+      await topUp(phone.address);
+      const { id } = await client.relay(await tap(phone));
+      for (const signed of [declined, await tap(phone)]) assert.equal((await client.relay(signed)).id, id);
+      await assert.rejects(client.relay(await tap(rich)), sdk.RequestPaidError);
+    };
+    const split = { reference: "order 1", parts: [{ payee: rich.address, amount: 1n }] };
+    await Promise.all([...sales.slice(0, 3), split, { holdMs: 60_000, lifetimeMs: 86_400_000 }].map(check));
   });
 
   await t.test("a shop cancels its request unless somebody was quicker", async () => {
@@ -147,28 +172,32 @@ test("a wallet is told of the request, and not of one attempt", { timeout: 180_0
     );
     const ask = (method: string, params: object) =>
       currentAnswer(node, method, { ...params, wait: "final", proof: true });
-    const [decline, payment] = [
+    const [decline, block] = [
       await ask("kestrel_payment", { id: receipt.id }),
-      await ask("kestrel_request", { request: bill }),
+      await currentAnswer(node, "kestrel_block"),
     ];
     const { protocol, file_hash, unit, ...genesis } = network.genesis;
     const url = await serve(t, 0, {
       kestrel_network: () => ({ ...network, genesis }),
       kestrel_status: () => status,
+      kestrel_block: () => block,
       kestrel_send: () => decline,
       kestrel_payment: () => decline,
-      kestrel_request: () => payment,
+      kestrel_request: () => ({ state: "pending", as_of: decline.as_of }),
     });
-    const misled = await sdk.Client.connect({ urls: [url], chainId: client.network.chainId });
-    assert.equal((await misled.payRequest(poor, bill).finally(() => misled.close())).id, paid.id);
+    const misled = async (...others: string[]) => {
+      const wallet = await sdk.Client.connect({ urls: [url, ...others], chainId: client.network.chainId });
+      t.after(() => wallet.close());
+      return wallet;
+    };
+    const alone = (await misled()).payRequest(poor, bill, { signal: AbortSignal.timeout(1000) });
+    await assert.rejects(alone, sdk.UndecidedError);
 
-    const [shop, payroll] = await Promise.all(
-      [0, 1].map(() => sdk.Client.connect({ urls: [url, devnet.validators[0]!] })),
-    );
-    t.after(() => (shop!.close(), payroll!.close()));
-    const sell = async () => shop!.newRequest({ payee, amount: 1n, lifetimeMs: 86_400_000 });
-    for (let tries = 0; tries < 50 && !(await sell().catch(() => sleep(100)));) tries++;
-    await sell();
+    const [wallet, shopper, shop, payroll] = await Promise.all([0, 1, 2, 3].map(() => misled(devnet.validators[0]!)));
+    assert.equal((await wallet!.payRequest(poor, bill)).id, paid.id);
+    const code = client.newRequest({ payee, amount: 1n, reusable: true });
+    assert.equal(sdk.saleOf(await shopper!.payRequest(rich, code)).fence, 1);
+    assert.ok(shop!.newRequest({ payee, amount: 1n, lifetimeMs: 86_400_000, reference: "order 2" }).nonce);
     await payroll!.payOut(rich, { id: dated("May"), rows: [{ payee, amount: 1n }] });
   });
 
@@ -176,11 +205,28 @@ test("a wallet is told of the request, and not of one attempt", { timeout: 180_0
     await assert.rejects(client.waitForRequest({ ...request, reference: "unpaid" }), sdk.RequestExpiredError);
     assert.equal((await client.payRequest(rich, request)).id, paid.id);
     assert.equal((await client.payRequest(rich, plain)).id, retried.id);
+    assert.equal((await client.pay(rich, sdk.purchaseOf(plain, rich.address))).id, retried.id);
+  });
+
+  await t.test("a node that tells an early time cannot call a paid request expired", async (t) => {
+    const { call } = Connection.prototype;
+    t.mock.method(Connection.prototype, "call", async function (this: Connection, ...asked: Parameters<typeof call>) {
+      const answer: any = await call.apply(this, asked);
+      if (asked[0] === "kestrel_request") return { state: "pending", as_of: answer.as_of };
+      return asked[0] === "kestrel_status" ? { ...answer, slot: 2 * (request.expiry - 30) } : answer;
+    });
+    const wallet = await sdk.Client.connect({ urls: devnet.validators });
+    t.after(() => wallet.close());
+    const attempt = sdk.purchaseOf(request, rich.address, { extra: 2n });
+    const expired = new sdk.ExpiredError(sdk.purchaseId(attempt));
+    const signal = AbortSignal.timeout(1000);
+    await assert.rejects(wallet.resolveAttempt(attempt, expired, { signal }), sdk.UndecidedError);
   });
 
   // This is last, since the shop's client may hear the lie too.
   await t.test("a late time lets no attempt outlast a fence, although the device's clock agrees with it", async (t) => {
     const link = client.newRequest({ payee, amount: 10n, lifetimeMs: 86_400_000 });
+    const code = client.newRequest({ payee, amount: 10n, reusable: true });
     const [fenceMs, { now }, { call }] = [90_000, Date, Connection.prototype];
     let lateMs = fenceMs;
     t.mock.method(Date, "now", () => now() + fenceMs);
@@ -194,7 +240,8 @@ test("a wallet is told of the request, and not of one attempt", { timeout: 180_0
     const leftMs: number[] = [];
     const onAttempt = ({ expiry }: sdk.Purchase) => leftMs.push(expiry * 1000 - now());
     setTimeout(() => (lateMs = 0), 1000);
-    await wallet.payRequest(rich, link, { onAttempt, signal: AbortSignal.timeout(30_000) });
+    const signal = AbortSignal.timeout(30_000);
+    await Promise.all([link, code].map((bill) => wallet.payRequest(rich, bill, { onAttempt, signal })));
     assert.ok(leftMs.length > 0 && Math.max(...leftMs) < fenceMs, `the attempts had ${leftMs} ms left`);
   });
 });

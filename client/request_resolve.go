@@ -1,0 +1,116 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"kestrel/chain"
+	"kestrel/internal/verdict"
+)
+
+// ResolveAttempt says what the failure of one attempt, as [Client.Track] or [Client.Await] gave it, means for its request.
+// Its results are those of [Client.PayRequest], so a receipt is that of another attempt by the same account. If the request is open,
+// and the failure does not rule out the account's other attempts, that is an *[UndecidedError].
+//
+// It returns the failure as it is if that leaves the attempt itself open, or if the purchase is no attempt at a request that is paid once.
+func (c *Client) ResolveAttempt(ctx context.Context, attempt Purchase, level chain.Level, failure error) (Receipt, error) {
+	return c.resolve(ctx, attempt, level, failure, 0)
+}
+
+// resolve also takes how far the node had got that gave the failure.
+func (c *Client) resolve(ctx context.Context, attempt Purchase, level chain.Level, failure error, seq uint64) (Receipt, error) {
+	request, _, ok := attempt.Request()
+	if request.ChainID = attempt.ChainID; !ok || !hasAttempts(request) || verdictOn(failure).Why == "" {
+		return Receipt{}, failure
+	}
+	r := requestResolver{Client: c, request: request, payer: attempt.Payer, level: level}
+	receipt, err := r.after(ctx, failure, seq)
+	if errors.Is(err, errStillOpen) {
+		err = r.whileOpen(failure)
+	}
+	return receipt, err
+}
+
+// hasAttempts reports whether one payer's purchases with different ids may pay the request, so that none of them speaks for it.
+func hasAttempts(request chain.Request) bool {
+	return request.Salt.MarksRequest() && !request.IsReusable()
+}
+
+// hasOneFirstAttempt reports whether all of a payer's wallets begin with the same attempt, and make no other until that is declined.
+func hasOneFirstAttempt(request chain.Request) bool { return !request.IsLasting() && !request.Open }
+
+// A requestResolver alone turns the fate of an attempt into an answer about its request.
+type requestResolver struct {
+	*Client
+	request chain.Request
+	payer   chain.Address
+	level   chain.Level
+}
+
+// after returns errStillOpen if an attempt has failed, and a node that has reached the seq knows of no payment.
+func (r requestResolver) after(ctx context.Context, no error, seq uint64) (Receipt, error) {
+	var reason chain.Reason
+	if decline, ok := errors.AsType[*DeclinedError](no); ok {
+		reason, seq = decline.Receipt.Reason, decline.Receipt.Seq
+	}
+	openAt := r.openAt(seq)
+	switch {
+	case reason == chain.RequestCancelled:
+		return Receipt{}, no
+	// It is known to be closed, so no node may call it open. All attempts at a brief request expire with it.
+	case reason == chain.AlreadyPaid, verdictOn(no).Why == verdict.Expired && !r.request.IsLasting():
+		openAt = nil
+	}
+	receipt, err := r.ask(ctx, openAt)
+	if errors.Is(err, ErrExpired) && SafeToPayAfresh(no) { // They agree, and the attempt's says more.
+		return Receipt{}, no
+	}
+	return receipt, err
+}
+
+// whileOpen returns an attempt's failure if that speaks for a request which is still open.
+func (r requestResolver) whileOpen(no error) error {
+	decline, declined := errors.AsType[*DeclinedError](no)
+	if isDenied(no) || declined && SafeToPayAfresh(no) && (decline.Receipt.Fence() != 0 || hasOneFirstAttempt(r.request)) {
+		return no
+	}
+	return othersMayPay(no)
+}
+
+// openAt returns the seq for a requestQuestion, or nil once the request's time is up.
+func (r requestResolver) openAt(seq uint64) *uint64 {
+	if now, _ := r.nodes.clock.now(); !now.Before(r.request.Expiry.Time()) {
+		return nil
+	}
+	return new(max(seq, r.known.sawProven(chain.Locked, 0)))
+}
+
+// ask says what the request's state means for the payer. Without openAt it waits until the request is paid or expired.
+func (r requestResolver) ask(ctx context.Context, openAt *uint64) (Receipt, error) {
+	q := requestQuestion{request: r.request, level: max(r.level, chain.Locked), openAt: openAt}
+	switch receipt, err := r.awaitRequest(ctx, q); {
+	case errors.Is(err, errStillOpen):
+		return Receipt{}, err
+	case errors.Is(err, ErrLost):
+		return Receipt{}, ErrLost
+	case errors.Is(err, ErrRequestExpired):
+		return Receipt{}, ErrExpired
+	case err != nil:
+		return Receipt{}, &UndecidedError{Cause: fmt.Errorf("an earlier attempt may have paid the request: %w", err)}
+	case receipt.Payer != r.payer:
+		return Receipt{}, &RequestPaidError{By: receipt}
+	default:
+		return receipt, nil
+	}
+}
+
+// A failedAttempt is the end of one attempt at a request or a hold, while another may still execute.
+// It is the cause of an [UndecidedError], and wraps neither [ErrDeclined] nor [ErrExpired].
+type failedAttempt struct{ no error }
+
+func (e failedAttempt) Error() string {
+	return fmt.Sprintf("this attempt has failed (%v), but that does not rule out another", e.no)
+}
+
+func othersMayPay(no error) error { return &UndecidedError{Cause: failedAttempt{no}} }
