@@ -14,7 +14,7 @@ import (
 )
 
 // Number is the release that this source is, or will become. CHANGELOG.md and the TypeScript SDK have the same.
-const Number = "0.4.0"
+const Number = "0.5.0"
 
 // releasedFrom is the commit of a release. Only scripts/release sets it, through the linker.
 var releasedFrom string
