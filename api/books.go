@@ -160,7 +160,7 @@ type Party struct {
 	Redeemed Total `json:"redeemed"`
 	// Position is what its side received from everybody else, less what it paid or issued to them, and may be negative. A group's
 	// side includes the issuers among its members, and an issuer's the groups that it is in. So it is what the other banks owe a bank.
-	// An index of 0.4.0 gives none.
+	// Only an index of all accounts gives one, and none of 0.4.0 does.
 	Position *Sum `json:"position,omitzero"`
 	// Flows leave out what stayed within the party. For a group they add up to the change in its members' balances.
 	Flows []Flow `json:"flows"`

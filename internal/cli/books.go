@@ -143,7 +143,7 @@ type settlementCommand struct {
 }
 
 func (*settlementCommand) Help() string {
-	return `It counts final payments, for the groups that the token is for. Fees are the parts of splits and captures that a group's members received. A group's NET amounts add up to the change in its members' balances. New money comes from its issuer. A POSITION above zero is what the other banks owe.
+	return `It counts final payments, for the groups that the token is for. Fees are the parts of splits and captures that a group's members received. A group's NET amounts add up to the change in its members' balances. New money comes from its issuer. A POSITION above zero is what the other banks owe. Only an index of all accounts knows it.
 
 Give --month, or both --from and --to. Those may also be times, such as 2027-01-05T17:00:00+01:00.`
 }

@@ -104,3 +104,18 @@ func TestTheIssuersOfOneBankShareItsPosition(t *testing.T) {
 		}
 	})
 }
+
+func TestAnIndexOfSomeAccountsGivesNoPosition(t *testing.T) {
+	onSQLite(t, func(t *testing.T, f *fixture) {
+		b := newFirm(f)
+		b.setGroup("bank", stranger, guest)
+		b.note(f.node.Finalize().Header)
+		f.node.FinalizeActs(f.Act(0, &chain.Issue{Issuer: f.Address(stranger), To: f.Address(restaurant), Amount: 300}, f.AccountKeys[stranger]))
+		b.note(f.node.Finalize(f.Purchase(restaurant, guest, 40)).Header)
+		x := f.start(b.withGroups, func(c *index.Config) { c.Scope.Accounts = []chain.Address{f.Address(stranger), f.Address(guest)} }).catchUp().client(token)
+		report := patiently(t, func() (api.Settlement, error) { return x.SettlementBetween(t.Context(), b.times[1], b.times[2]) })
+		if bank := report.Parties[0]; bank.Position != nil || len(bank.Flows) == 0 {
+			t.Errorf("the bank's position is %v, and its flows are %v", bank.Position, bank.Flows)
+		}
+	})
+}

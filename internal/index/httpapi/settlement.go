@@ -39,7 +39,9 @@ func (q *queries) settle(from, to api.Timestamp) query {
 		for i := range flows {
 			r.add(&flows[i])
 		}
-		r.addPositions(flows, groups)
+		if q.Scope.All() { // An issue names only its recipient, so no other index has all that a member issued, or can tell whether it has.
+			r.addPositions(flows, groups)
+		}
 		return api.Settlement{Period: period, Currency: s.health.Currency, Parties: r.list(), AsOf: s.asOf}, explainCounting(err)
 	}
 }

@@ -70,6 +70,7 @@ export interface Party {
   /**
    * What its side received from everybody else, less what it paid or issued to them. It may be negative. A group's side
    * includes the issuers among its members, and an issuer's the groups that it is in.
+   * Only an index of all accounts gives it.
    */
   position?: Amount;
   /** `with` names the parties of the accounts on the other side, and is empty for everybody else. `net` may be negative. */
