@@ -86,7 +86,7 @@ export class Refundable {
 
   /** Also returns since when the index holds it. */
   async checkAccountHeld({ limited, scope }: IndexStatus, account: Hex): Promise<number | undefined> {
-    if (!limited && !scope.share && !scope.home && !scope.accounts?.length) return undefined;
+    if (!limited && !scope.share && !scope.accounts?.length) return undefined;
     // It refuses an account that it does not show.
     return (await this.index.history(account, { limit: 1 }, this.options)).as_of.since;
   }
