@@ -1,7 +1,6 @@
 package validator
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -186,10 +185,11 @@ func TestAnAnchorThatHangsKeepsNoValidatorFromStopping(t *testing.T) {
 		dir := n.adopt(0)
 		n.stop(0)
 		before, began := must(os.ReadFile(filepath.Join(dir, anchor.FileName))), time.Now()
-		var log bytes.Buffer
-		err := n.refusal(0, func(c *Config) { c.AnchorDelay, c.Log = time.Hour, slog.New(slog.NewTextHandler(&log, nil)) })
-		if !strings.Contains(log.String(), "the anchor's volume hangs") {
-			t.Errorf("it has logged: %s", &log)
+		log := must(os.Create(filepath.Join(t.TempDir(), "log")))
+		defer log.Close()
+		err := n.refusal(0, func(c *Config) { c.AnchorDelay, c.Log = time.Hour, slog.New(slog.NewTextHandler(log, nil)) })
+		if said := string(must(os.ReadFile(log.Name()))); !strings.Contains(said, "the anchor's volume hangs") {
+			t.Errorf("it has logged: %s", said)
 		}
 		if took := time.Since(began); took > 5*time.Second || !strings.Contains(fmt.Sprint(err), "the anchor cannot be written") {
 			t.Errorf("it stopped after %v, with %v", took, err)
