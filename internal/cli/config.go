@@ -85,7 +85,7 @@ func asFlag(setting any, flag *kong.Flag) any {
 	case float64:
 		return strconv.FormatFloat(value, 'f', -1, 64)
 	case []any:
-		if len(value) > 0 && flag.IsSlice() && flag.Target.Type().Elem().Kind() != reflect.String {
+		if len(value) > 0 && flag.IsSlice() && (flag.Target.Type().Elem().Kind() != reflect.String || slices.ContainsFunc(value, isNumber)) {
 			items := make([]string, len(value))
 			for i, item := range value {
 				items[i] = fmt.Sprint(item)
@@ -94,6 +94,11 @@ func asFlag(setting any, flag *kong.Flag) any {
 		}
 	}
 	return setting
+}
+
+func isNumber(item any) bool {
+	_, is := item.(int64)
+	return is
 }
 
 // isService reports whether a command is one that a supervisor keeps running. Only those have a configuration file.
@@ -125,6 +130,26 @@ func nameVariables(parser *kong.Kong) error {
 		}
 	}
 	return nil
+}
+
+// trimLists drops the spaces around the items of every flag that takes a list. People type one after a comma.
+func trimLists(parser *kong.Kong) error {
+	return kong.Visit(parser.Model, func(node kong.Visitable, next kong.Next) error {
+		if flag, ok := node.(*kong.Flag); ok && flag.IsSlice() && flag.Tag.Sep != -1 {
+			list := flag.Mapper
+			flag.Mapper = kong.MapperFunc(func(ctx *kong.DecodeContext, target reflect.Value) error {
+				if text, ok := ctx.Scan.Peek().Value.(string); ok && strings.Contains(text, " ") {
+					items := kong.SplitEscaped(text, flag.Tag.Sep)
+					for i := range items {
+						items[i] = strings.TrimSpace(items[i])
+					}
+					ctx.Scan.PushTyped(kong.JoinEscaped(items, flag.Tag.Sep), ctx.Scan.Pop().Type)
+				}
+				return list.Decode(ctx, target)
+			})
+		}
+		return next(nil)
+	})
 }
 
 func variableOf(flag *kong.Flag) string {

@@ -258,6 +258,26 @@ func TestAnEmptyVariableClearsNoSetting(t *testing.T) {
 	}
 }
 
+func TestListsMayHaveSpacesAndNumbers(t *testing.T) {
+	o := newOperator(t)
+	parse := func(text string, args ...string) *commands {
+		parsed := new(commands)
+		o.write("list.toml", "genesis = 'genesis'\ndata = 'data'\n"+text)
+		if _, err := kong.Must(parsed, kong.PostBuild(nameVariables), kong.PostBuild(trimLists)).Parse(append(args, "--config", "list.toml")); err != nil {
+			t.Errorf("%q with %q: %v", args, text, err)
+		}
+		return parsed
+	}
+	for _, parsed := range []*commands{parse("peer-listen = ':1'\nkey = 'key'\npeers = 'a:1, b:2'", "validator"), parse("peer-listen = ':1'\nkey = 'key'", "validator", "--peers", "a:1 , b:2 ")} {
+		if got := parsed.Validator.Peers; !slices.Equal(got, []string{"a:1", "b:2"}) {
+			t.Errorf("the peers are %q", got)
+		}
+	}
+	if got := parse("parents = ['http://a']\nslices = [0, 1, '2']", "sliced").Sliced.Slices; !slices.Equal(got, []string{"0", "1", "2"}) {
+		t.Errorf("the slices are %q", got)
+	}
+}
+
 func TestAGenesisRefusesAnEmptyListOfOperators(t *testing.T) {
 	o := newOperator(t)
 	o.write("accounts.csv", fmt.Sprintf("address,balance\n%v,1\n", o.Address(0)))

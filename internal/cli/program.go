@@ -146,6 +146,7 @@ func (p Program) run(ctx context.Context, args []string, stdout io.Writer) (err 
 		kong.Description(p.Description),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
 		kong.PostBuild(nameVariables),
+		kong.PostBuild(trimLists),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 		kong.BindTo(stdout, (*io.Writer)(nil)),
 	)...)

@@ -79,6 +79,7 @@ func keepStrangersOut(t *testing.T, book *runbook, validator, reader *host) {
 	validator.run(book.steps[variables] + `until kestrel balance "$SHOP" --node "$SELF" --node-token shop.token; do sleep 0.2; done`)
 	for _, h := range []*host{validator, reader} {
 		book.follow("Withdraw a token", h)
+		h.run("cmp access.toml /etc/kestrel/access.toml") // Otherwise the next file that is handed out brings the token back.
 		expectExit(t, book, h, `kestrel balance "$SHOP" --node "$SELF" --node-token shop.token`, "1", "does not know the token")
 		h.run(book.steps[variables] + `until kestrel balance "$SHOP" --node "$SELF"; do sleep 0.2; done`)
 	}

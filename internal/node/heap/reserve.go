@@ -63,7 +63,7 @@ func keep(ctx context.Context, size, limit uint64, whenFilled func()) {
 			debug.SetMemoryLimit(int64(backstop))
 		}
 		if !filled {
-			full = max(full, size)
+			full = size
 		}
 		switch {
 		case samples[1].Value.Uint64() >= min(full, limit/4*3):

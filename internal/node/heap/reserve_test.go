@@ -60,3 +60,14 @@ func TestTheStacksOfManyConnectionsDoNotCrowdOutTheHeap(t *testing.T) {
 		t.Errorf("Go would collect all the time under a limit of %d MiB", backstop/MiB)
 	}
 }
+
+func TestASmallReserveTakesNoMoreThanItsSize(t *testing.T) {
+	const size, allocated = 32 * MiB, "/gc/heap/allocs:bytes"
+	synctest.Test(t, func(t *testing.T) {
+		before := read(allocated)
+		<-Reserve(t.Context(), size)
+		if filled := read(allocated) - before - size; filled > size+pieceSize {
+			t.Errorf("%d MiB were taken", filled/MiB)
+		}
+	})
+}
