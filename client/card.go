@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"time"
 
-	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/apdu"
 )
@@ -28,24 +27,8 @@ var (
 	ErrNoStamp = errors.New("the till is offline")
 )
 
-const (
-	// leastTapLife outlasts a change of proposer and a quick restart of the till.
-	leastTapLife = 15 * time.Second
-	// stampMargin is how much older a node's locked partial block may be than its latest.
-	stampMargin = 10 * time.Second
-)
-
-// A datedStamp is of a node's locked partial block, when its latest was of this slot.
-type datedStamp struct {
-	stamp chain.Stamp
-	slot  chain.Slot
-}
-
-func (p *pool) noteStamp(status *api.Status) {
-	if status.Locked.Seq != 0 {
-		p.stamp.Store(&datedStamp{chain.StampOf(status.Locked), status.Slot})
-	}
-}
+// leastTapLife outlasts a change of proposer and a quick restart of the till.
+const leastTapLife = 15 * time.Second
 
 // ReadCard has a card sign an attempt at a request, after which the card may leave. It sends nothing: a [CardTill] does that too.
 // It needs version 5 of the protocol.
@@ -56,6 +39,9 @@ func (c *Client) ReadCard(ctx context.Context, card Card, request chain.Request)
 	now, err := c.Time(ctx)
 	if err != nil {
 		return CardTap{}, err
+	}
+	if !c.protocol().Rules().Cards {
+		_, _ = c.Status(ctx) // The chain may have switched since the client last asked.
 	}
 	if !c.protocol().Rules().Cards && !c.nodes.checkedProtocol(ctx).Rules().Cards {
 		return CardTap{}, fmt.Errorf("the chain runs version %d of the protocol, which takes no cards", c.protocol())
@@ -71,11 +57,11 @@ func (c *Client) ReadCard(ctx context.Context, card Card, request chain.Request)
 	if err != nil {
 		return CardTap{}, err
 	}
-	latest := c.nodes.stamp.Load()
-	if latest == nil || purchase.Expiry.Time().Sub(latest.slot.Start()) > chain.MaxTapAge-stampMargin {
-		return CardTap{}, ErrNoStamp
+	stamp, err := c.nodes.stampFor(ctx, purchase.Expiry)
+	if err != nil {
+		return CardTap{}, err
 	}
-	tap := CardTap{Purchase: purchase, Card: key, stamp: latest.stamp, sendKey: newSendKey()}
+	tap := CardTap{Purchase: purchase, Card: key, stamp: stamp, sendKey: newSendKey()}
 	if err := tap.askForSignature(card); err != nil {
 		return CardTap{}, fmt.Errorf("%w: %w", ErrCard, err)
 	}

@@ -16,6 +16,7 @@ type TapStore interface {
 	// Save returns once the tap would survive a loss of power. It replaces any tap with that id.
 	Save(id chain.ID, tap []byte) error
 	Delete(id chain.ID) error
+	// Load returns all taps. One that cannot be read is given as empty, so that the others are still finished.
 	Load() (map[chain.ID][]byte, error)
 }
 
@@ -53,7 +54,7 @@ func (f TapFolder) Load() (map[chain.ID][]byte, error) {
 		if text, err := os.ReadFile(f.path(id)); err == nil {
 			taps[id] = text
 		} else if !errors.Is(err, fs.ErrNotExist) { // Another till may have settled it.
-			return nil, err
+			taps[id] = nil
 		}
 	}
 	return taps, nil

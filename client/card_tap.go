@@ -12,7 +12,7 @@ import (
 type CardTap struct {
 	Purchase Purchase
 	Card     chain.P256Key
-	// Denied says that a [CardTill] has reported a denial, and so sends the tap no more.
+	// Denied says that a [CardTill] has reported that the nodes refuse it, and so sends the tap no more.
 	Denied bool
 	// Declined says that it is settled, and only saved so that a restarted till does not make the same attempt again.
 	Declined bool
@@ -54,11 +54,16 @@ type savedTap struct {
 
 // MarshalJSON implements json.Marshaler.
 func (t CardTap) MarshalJSON() ([]byte, error) {
-	purchase, err := t.Purchase.Save()
+	saved, err := t.saved()
 	if err != nil {
 		return nil, err
 	}
-	return json.Marshal(savedTap{purchase, t.Card, t.stamp, chain.Signature(t.signature), t.sendKey.Seed(), t.Denied, t.Declined})
+	return json.Marshal(saved)
+}
+
+func (t CardTap) saved() (savedTap, error) {
+	purchase, err := t.Purchase.Save()
+	return savedTap{purchase, t.Card, t.stamp, chain.Signature(t.signature), t.sendKey.Seed(), t.Denied, t.Declined}, err
 }
 
 // UnmarshalJSON implements json.Unmarshaler. It fails with [ErrAltered] unless the card has signed just this.

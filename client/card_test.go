@@ -1,7 +1,6 @@
 package client_test
 
 import (
-	"cmp"
 	"context"
 	"crypto"
 	"crypto/ecdsa"
@@ -20,6 +19,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/client/simcard"
@@ -165,7 +165,7 @@ func TestATillThatRestartsFinishesItsTaps(t *testing.T) {
 		c.Nodes[0].Intercept(c.Accept)
 		c.reconnect(client.Config{URLs: c.URLs()})
 		till = c.open()
-		unreadable, _ := errors.AsType[*client.UndecidedError](cmp.Or((<-c.events).Err, (<-c.events).Err)) // The other says that the tap is resumed.
+		unreadable, _ := errors.AsType[*client.UndecidedError]((<-c.events).Err)
 		equal(c.t, unreadable.ID, broken)
 		must(c.t, c.settled().Err)
 		c.take(till, request) // The customer is unsure, and taps again.
@@ -195,26 +195,130 @@ func TestATillSendsARevokedTapAgain(t *testing.T) {
 	})
 }
 
-func TestARestartedTillFirstTakesBackAnEarlierProvisionalReceipt(t *testing.T) {
+func TestARestartedTillReportsARevocationBeforeWhatContradictsIt(t *testing.T) {
 	atCounter(t, 1, func(c *counter) {
 		node, sent := c.Nodes[0], c.fundAndLoseSends()
 		till, base := c.open(), node.Tip(chain.Final).Seq
 		c.take(till, c.sell(client.Sale{Amount: 10}))
 		purchase := <-sent
 		node.Propose(purchase)
-		equal(c.t, (<-c.events).Level, chain.Provisional)
+		shown := <-c.events
+		equal(c.t, shown.Level, chain.Provisional)
 		till.Close()
 		node.Fork(base)
 		c.Slot += 4
 		node.Finalize()
-		c.open()
-		time.Sleep(time.Second)
-		equal(c.t, len(c.events), 1)
-		first := <-c.events
-		equal(c.t, first.Resumed && first.Level == 0 && !first.Settled && first.Tap.Purchase.Purchase == purchase, true)
 		node.Finalize(purchase)
-		last := c.settled()
-		equal(c.t, last.Level == chain.Final && !last.Resumed, true)
+		c.open()
+		first := <-c.events
+		equal(c.t, first.Revoked != nil && first.Revoked.Receipt.Receipt == shown.Receipt.Receipt.Receipt && !first.Settled, true)
+		equal(c.t, c.settled().Level, chain.Final)
+	})
+}
+
+func TestOneNodesErrorEndsNoTap(t *testing.T) {
+	for _, method := range []string{api.MethodPayment, api.MethodSend} {
+		for _, others := range []int{0, 1} {
+			t.Run(fmt.Sprint(method, " beside ", others), func(t *testing.T) {
+				atCounter(t, 1, func(c *counter) {
+					c.runAndFund()
+					heals := time.Now().Add(5 * time.Second)
+					faulty := c.altering(method, func(result any) any {
+						if others == 0 && time.Now().After(heals) {
+							return result
+						}
+						return api.Errorf(api.CodeMalformed, "no")
+					})
+					c.reconnect(client.Config{URLs: append([]string{faulty}, c.URLs()[:others]...)})
+					c.take(c.open(), c.sell(client.Sale{Amount: 10}))
+					if others > 0 {
+						must(c.t, (<-c.events).Err)
+					}
+					equal(c.t, c.settled().Level, chain.Final)
+				})
+			})
+		}
+	}
+}
+
+func TestASecondCardOfTheAccountLeavesTheFirstToBePaid(t *testing.T) {
+	atCounter(t, 1, func(c *counter) {
+		c.runAndFund()
+		c.Nodes[0].Intercept(rpctest.Lose)
+		till, request := c.open(), c.sell(client.Sale{Amount: 10})
+		c.take(till, request)
+		secret, _ := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+		c.card, _ = simcard.New(secret, c.key.Address())
+		c.take(till, request)
+		till.Close()
+		c.Nodes[0].Intercept(c.Accept)
+		c.open()
+		first := <-c.events
+		equal(c.t, first.Err == nil && first.Tap.Card == c.key, true)
+	})
+}
+
+func TestAFalseStampCostsOneTapWhichIsReported(t *testing.T) {
+	atCounter(t, 2, func(c *counter) {
+		c.runAndFund()
+		for _, node := range c.Nodes {
+			node.Intercept(func(p *chain.Payment, r reply) {
+				if stamp, _ := p.Stamp(); stamp == chain.StampOf(chain.Position{Seq: stamp.Seq(), Hash: chain.Hash{1}}) {
+					r(api.Acceptance{}, api.Refusef(api.CodeBadStamp, "the stamp is false"))
+				} else {
+					c.Accept(p, r)
+				}
+			})
+		}
+		liar := c.altering(api.MethodStatus, func(result any) any {
+			result.(map[string]any)["locked"].(map[string]any)["hash"] = chain.Hash{1}
+			return result
+		})
+		c.reconnect(client.Config{URLs: []string{liar, c.Nodes[1].URL}})
+		till, request := c.open(), c.sell(client.Sale{Amount: 10})
+		c.take(till, request)
+		refused := <-c.events
+		equal(c.t, refused.Tap.Denied && strings.Contains(refused.Err.Error(), "stamp"), true)
+		c.take(till, request)
+		must(c.t, c.settled().Err)
+	})
+}
+
+func TestACardDoesNotWaitForAFrozenNode(t *testing.T) {
+	atCounter(t, 2, func(c *counter) {
+		c.runAndFund()
+		cord := rpctest.NewCord(c.t.Context(), c.net, c.Nodes[0].URL)
+		c.reconnect(client.Config{URLs: []string{cord.URL, c.Nodes[1].URL}})
+		till, request := c.open(), c.sell(client.Sale{Amount: 10, Lifetime: 2 * time.Minute})
+		cord.Silence()
+		cord.Cut()
+		began := time.Now()
+		c.take(till, request)
+		equal(c.t, time.Since(began) < 300*time.Millisecond, true)
+	})
+}
+
+func TestATillKnowsTheFenceOfItsOwnDeclineAtAPrintedCode(t *testing.T) {
+	atCounter(t, 1, func(c *counter) {
+		c.runAndFund()
+		private := c.altering(api.MethodRecords, func(any) any { return api.Errorf(api.CodeForbidden, "log in") })
+		c.reconnect(client.Config{URLs: []string{private}})
+		till, code := c.open(), c.sell(client.Sale{Amount: 101, Reusable: true})
+		c.take(till, code)
+		equal(c.t, errors.Is(c.settled().Err, client.ErrDeclined), true)
+		c.fund()
+		c.take(till, code)
+		must(c.t, c.settled().Err)
+	})
+}
+
+func TestATapThatCannotBeReadKeepsNoTillShut(t *testing.T) {
+	atCounter(t, 1, func(c *counter) {
+		id := chain.ID{1}
+		must(c.t, os.MkdirAll(filepath.Join(string(c.folder), id.String()+".tap"), 0o700)) // Reading a folder fails.
+		c.open()
+		unreadable, _ := errors.AsType[*client.UndecidedError]((<-c.events).Err)
+		equal(c.t, unreadable.ID, id)
 	})
 }
 
@@ -258,7 +362,6 @@ func TestADeniedTapIsNeverSentAgainAndAnotherCardReplacesIt(t *testing.T) {
 			till.Close()
 			c.Nodes[0].Intercept(c.Accept)
 			till = c.open()
-			equal(c.t, (<-c.events).Resumed, true)
 			event := <-c.events
 			equal(c.t, errors.Is(event.Err, client.ErrExpired), !replaced)
 			if replaced && !event.Settled {
@@ -348,6 +451,18 @@ func TestNoCardIsReadBeforeVersion5(t *testing.T) {
 		f.Run()
 		_, err := f.ReadCard(f.ctx, cardFunc(func([]byte) ([]byte, error) { return nil, io.EOF }), f.sell(client.Sale{Amount: 1}))
 		equal(t, strings.Contains(err.Error(), "takes no cards"), true)
+	})
+}
+
+func TestACardIsReadRightAfterTheSwitch(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := startIn(t, 4, 1)
+		f.Run()
+		time.Sleep(3 * time.Second) // The next status is the client's last before the switch.
+		request := f.sell(client.Sale{Amount: 1})
+		f.switchToLatest()
+		_, err := f.ReadCard(f.ctx, cardFunc(func([]byte) ([]byte, error) { return nil, io.EOF }), request)
+		equal(t, errors.Is(err, client.ErrCard), true)
 	})
 }
 

@@ -1,28 +1,23 @@
 package client
 
 import (
-	"cmp"
 	"context"
-	"encoding/json"
-	"errors"
 	"fmt"
 	"sync"
 	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/wait"
 )
 
-// A TapEvent is news of a tap: a receipt at a higher level, a revocation, a restart, or an error.
+// A TapEvent is news of a tap: a receipt at a higher level, a revocation, or an error.
 type TapEvent struct {
 	// Tap is zero if Err is about a saved one that cannot be read.
 	Tap CardTap
 	Progress
-	// Err is one of [Client.Pay]'s. Unless the event is Settled, the tap stays saved. After a *[DeniedError] the till never sends it again,
-	// and only waits for the expiry. After any other it tries again when it is next opened.
+	// Err is one of [Client.Pay]'s. Unless the event is Settled, the tap stays saved, and the till goes on with it.
+	// If the tap is Denied, as after a *[DeniedError], the till never sends it again, and only waits for the expiry.
 	Err error
-	// Resumed says that the till has been opened again, and goes on with the tap. The event has no receipt. A provisional one
-	// from before may have been revoked meanwhile, so stop showing it as paid. If it stands, it comes again.
-	Resumed bool
 	// Settled says that this is the tap's last event: a final receipt, a decline or an expiry.
 	Settled bool
 }
@@ -38,9 +33,24 @@ type CardTill struct {
 
 	mu       sync.Mutex // keeps Close from missing a tap that is just beginning
 	finishes sync.WaitGroup
+	// taps has an *openTap for each id that is not settled.
+	taps sync.Map
 	// declined has the ids of the taps that are saved as such.
 	declined sync.Map
 }
+
+// An openTap is a tapMachine that one goroutine drives. Its lock is never held during an event.
+type openTap struct {
+	mu sync.Mutex
+	tapMachine
+	// interrupt ends the present round with the nodes, and the pause after it.
+	interrupt context.CancelFunc
+	// retired says that the till has forgotten it.
+	retired bool
+}
+
+// After a round that has settled nothing, a till pauses for twice as long each time.
+const leastTapPause, longestTapPause = 250 * time.Millisecond, 30 * time.Second
 
 // OpenTill returns a till, which at once goes on with the taps that the store has.
 //
@@ -54,13 +64,15 @@ func (c *Client) OpenTill(store TapStore, onEvent func(TapEvent)) (*CardTill, er
 	t := &CardTill{client: c, store: store, onEvent: onEvent}
 	t.open, t.close = context.WithCancel(c.nodes.open)
 	for id, text := range saved {
-		var tap CardTap
-		if err := json.Unmarshal(text, &tap); err != nil || tap.Purchase.ID() != id {
-			t.finishes.Go(func() { onEvent(TapEvent{Err: &UndecidedError{ID: id, Cause: cmp.Or(err, ErrAltered)}}) })
-		} else if tap.Declined {
+		switch record, err := decodeTapRecord(id, text); {
+		case err != nil:
+			t.begin(func() { onEvent(TapEvent{Err: &UndecidedError{ID: id, Cause: err}}) })
+		case record.state() == tapDeclined:
 			t.remember(id)
-		} else {
-			t.finishes.Go(func() { t.resume(tap) })
+		default:
+			tap := t.newOpenTap(id, record)
+			t.taps.Store(id, tap)
+			t.begin(func() { t.finish(tap) })
 		}
 	}
 	return t, nil
@@ -76,15 +88,10 @@ func (t *CardTill) Take(ctx context.Context, card Card, request chain.Request) (
 	if err != nil {
 		return CardTap{}, err
 	}
-	if err := t.save(tap); err != nil {
+	if err := t.add(tap); err != nil {
 		return CardTap{}, fmt.Errorf("saving the tap: %w", err)
 	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.open.Err() == nil {
-		t.finishes.Go(func() { t.finish(tap) })
-		t.finishes.Go(func() { t.forgetDeclinesBefore(tap.Purchase.Expiry.Time().Add(-chain.MaxLifetime - clockTolerance)) })
-	}
+	t.begin(func() { t.forgetDeclinesBefore(tap.Purchase.Expiry.Time().Add(-chain.MaxLifetime - clockTolerance)) })
 	return tap, nil
 }
 
@@ -96,48 +103,115 @@ func (t *CardTill) Close() {
 	t.finishes.Wait()
 }
 
-func (t *CardTill) save(tap CardTap) error {
-	text, err := json.Marshal(tap)
-	if err != nil {
-		return err
+func (t *CardTill) begin(work func()) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.open.Err() == nil {
+		t.finishes.Go(work)
 	}
-	return t.store.Save(tap.Purchase.ID(), text)
 }
 
-// resume cannot know what the shop was last shown: saving that would put a write before every 'paid'.
-func (t *CardTill) resume(tap CardTap) {
-	t.onEvent(TapEvent{Tap: tap, Resumed: true})
-	t.finish(tap)
+func (t *CardTill) newOpenTap(id chain.ID, record tapRecord) *openTap {
+	return &openTap{tapMachine: tapMachine{tapRecord: record, id: id, store: t.store}, interrupt: func() {}}
 }
 
-func (t *CardTill) finish(tap CardTap) {
-	if !tap.Denied {
-		for step, err := range t.client.Track(t.open, tap, tap.Purchase) {
-			// A shop that hears of a denial takes another payment. So it hears only once no restart can send this one.
-			if tap.Denied = isDenied(err); !tap.Denied || t.save(tap) == nil {
-				t.report(tap, step, err)
-			}
+// lock returns the purchase's openTap, which is gone if it is new.
+func (t *CardTill) lock(id chain.ID) (tap *openTap, isNew bool) {
+	for {
+		tap = t.newOpenTap(id, tapRecord{})
+		tap.mu.Lock()
+		known, exists := t.taps.LoadOrStore(id, tap)
+		if !exists {
+			return tap, true
 		}
-	}
-	if tap.Denied { // A denial has no proof, and the expiry will.
-		receipt, err := t.client.Await(t.open, tap.Purchase.ID(), chain.Final)
-		t.report(tap, Progress{Receipt: receipt}, err)
+		tap = known.(*openTap)
+		if tap.mu.Lock(); !tap.retired {
+			return tap, false
+		}
+		tap.mu.Unlock()
 	}
 }
 
-func (t *CardTill) report(tap CardTap, step Progress, err error) {
-	settled := step.Level >= chain.Final || neverExecutes(err)
-	if err != nil && !settled && t.open.Err() != nil {
+func (t *CardTill) add(signed CardTap) error {
+	tap, isNew := t.lock(signed.Purchase.ID())
+	defer tap.mu.Unlock()
+	err := tap.add(signed)
+	if isNew {
+		t.begin(func() { t.finish(tap) })
+	} else if err == nil && tap.level == 0 { // A round that has a receipt must go on watching that.
+		tap.interrupt()
+	}
+	return err
+}
+
+// finish goes to the nodes again and again, until the tap is settled.
+func (t *CardTill) finish(tap *openTap) {
+	for pause := leastTapPause; t.open.Err() == nil; {
+		round, end := context.WithCancel(t.open)
+		sent, goOn := t.beginRound(tap, end)
+		if !goOn {
+			end()
+			return
+		}
+		t.follow(round, tap, sent)
+		if tap.isStill(sent) && wait.For(round, pause) {
+			pause = min(2*pause, longestTapPause)
+		}
+		end()
+	}
+}
+
+func (t *CardTill) beginRound(tap *openTap, end context.CancelFunc) (toSend CardTap, goOn bool) {
+	tap.mu.Lock()
+	defer tap.mu.Unlock()
+	if tap.isOpen() {
+		tap.interrupt = end
+		return tap.taps[0], true
+	}
+	if tap.state() == tapDeclined {
+		t.remember(tap.id)
+	}
+	tap.retired = true
+	t.taps.Delete(tap.id)
+	return CardTap{}, false
+}
+
+func (o *openTap) isOpen() bool { return o.state() != tapGone && o.state() != tapDeclined }
+
+// isStill reports whether the next round would only repeat the last.
+func (o *openTap) isStill(sent CardTap) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.isOpen() && o.taps[0].signature == sent.signature && o.taps[0].Denied == sent.Denied
+}
+
+func (t *CardTill) follow(round context.Context, tap *openTap, sent CardTap) {
+	report := func(step Progress, err error) bool {
+		if err == nil || round.Err() == nil || neverExecutes(err) {
+			t.report(tap, tapNews{sent, step, err})
+		}
+		return true
+	}
+	if sent.Denied { // A refusal has no proof, and the expiry will.
+		receipt, err := t.client.Await(round, tap.id, chain.Final)
+		report(Progress{Receipt: receipt}, err)
 		return
 	}
-	t.onEvent(TapEvent{Tap: tap, Progress: step, Err: err, Settled: settled})
-	// If the store fails, the tap's last event comes again.
-	if decline, declined := errors.AsType[*DeclinedError](err); settled && declined && isWorthAnotherTry(&decline.Receipt) {
-		tap.Declined = true
-		_ = t.save(tap)
-		t.remember(tap.Purchase.ID())
-	} else if settled {
-		_ = t.store.Delete(tap.Purchase.ID())
+	t.client.Track(round, sent, sent.Purchase)(report)
+}
+
+func (t *CardTill) report(tap *openTap, news tapNews) {
+	for again := true; again; {
+		var event *TapEvent
+		tap.mu.Lock()
+		event, again = tap.hear(news)
+		tap.mu.Unlock()
+		if event != nil {
+			t.onEvent(*event)
+			tap.mu.Lock()
+			tap.told(event)
+			tap.mu.Unlock()
+		}
 	}
 }
 

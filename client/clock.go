@@ -63,24 +63,12 @@ func (t *timekeeper) refresh(ctx context.Context) error {
 	return asking.wait(ctx)
 }
 
-// ask goes round the nodes until one tells the time. Whenever a head start passes without an answer, it begins another round at
-// the next node. This is an idle client's first call, so the payment or the wait that follows is spared a node that has fallen silent.
+// ask is an idle client's first call, so the payment or the wait that follows is spared a node that has fallen silent.
 func (t *timekeeper) ask(ctx context.Context) error {
-	nodes := t.nodes
-	results := make(chan error, len(nodes.links))
-	for round := 1; ; round++ {
-		first := nodes.advisor.Begin().Node
-		go func() { results <- nodes.read(ctx, func(l *link) error { return nodes.askTime(ctx, l) }) }()
-		if round == len(nodes.links) {
-			return <-results
-		}
-		select {
-		case err := <-results:
-			return err
-		case <-time.After(nodes.watches[first].headStart()):
-			nodes.advisor.Unanswered(first, uptime())
-		}
-	}
+	_, err := promptly(t.nodes, func() (struct{}, error) {
+		return struct{}{}, t.nodes.read(ctx, func(l *link) error { return t.nodes.askTime(ctx, l) })
+	})
+	return err
 }
 
 // askTime sets the clock by one node, or fails with ErrStale if that node is not current.

@@ -3,6 +3,7 @@ package client
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"kestrel/chain"
 )
@@ -12,6 +13,14 @@ type recentDeclines struct {
 	mu   sync.Mutex
 	ids  [256]chain.ID
 	next uint8
+	// codeFences are those that its declines have put up at printed codes. A private network shows them only to the payer's keys.
+	codeFences []codeFence
+}
+
+type codeFence struct {
+	key   chain.RecordKey
+	fence chain.Fence
+	until time.Time
 }
 
 func isWorthAnotherTry(declined *Receipt) bool {
@@ -22,6 +31,22 @@ func (d *recentDeclines) note(r *Receipt) {
 	if isWorthAnotherTry(r) {
 		d.add(r.ID)
 	}
+	if key, _ := r.FenceKey(); r.PutsUpFence() && key.Table() == chain.CodeFencesTable {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		at := r.Time.Time().Truncate(time.Second)
+		d.codeFences = slices.DeleteFunc(d.codeFences, func(old codeFence) bool { return old.key == key || old.until.Before(at) })
+		d.codeFences = append(d.codeFences, codeFence{key, chain.FenceOf(r.ID), at.Add(chain.FenceLifetime)})
+	}
+}
+
+func (d *recentDeclines) codeFence(key chain.RecordKey, now time.Time) chain.Fence {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if i := slices.IndexFunc(d.codeFences, func(f codeFence) bool { return f.key == key && now.Before(f.until) }); i >= 0 {
+		return d.codeFences[i].fence
+	}
+	return chain.NoFence
 }
 
 func (d *recentDeclines) add(id chain.ID) {

@@ -14,7 +14,15 @@ func (c *Client) FenceFor(ctx context.Context, request chain.Request, payer chai
 	if !request.Salt.MarksRequest() {
 		return 0
 	}
-	return c.readFence(ctx, request.FenceKey(payer))
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	key := request.FenceKey(payer)
+	fence, _ := promptly(c.nodes, func() (chain.Fence, error) { return c.readFence(ctx, key), nil }) // A card may be waiting.
+	if fence == chain.NoFence {
+		now, _ := c.nodes.clock.now()
+		return c.nodes.declines.codeFence(key, now)
+	}
+	return fence
 }
 
 // firstFence returns what an attempt names while no fence is known of. That is zero on a chain that seems to have none,

@@ -41,7 +41,7 @@ type pool struct {
 	// liveLanes are the nearest lane and the two proposers, by the latest status that set the clock.
 	liveLanes atomic.Pointer[[3]chain.Validator]
 	// stamp is from that status too.
-	stamp atomic.Pointer[datedStamp]
+	stamps stamps
 
 	mu    sync.Mutex
 	links []*link // by URL; nil until used

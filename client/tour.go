@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"time"
 
 	"kestrel/api"
 	"kestrel/internal/retry"
@@ -83,6 +84,32 @@ func (t *tour) findRoom(ctx context.Context, err noRoomError) error {
 func (p *pool) read(ctx context.Context, query func(*link) error) error {
 	t := p.tour()
 	return t.read(ctx, func(l *link) (api.AsOf, error) { return api.AsOf{}, cmp.Or(query(l), p.known.stopped()) })
+}
+
+// promptly returns the first result of a read. Whenever a head start passes without one, it begins that read again at the next node.
+func promptly[T any](p *pool, read func() (T, error)) (T, error) {
+	type result struct {
+		value T
+		err   error
+	}
+	results := make(chan result, len(p.links))
+	for round := 1; ; round++ {
+		first := p.advisor.Begin().Node
+		go func() {
+			value, err := read()
+			results <- result{value, err}
+		}()
+		var overdue <-chan time.Time
+		if round < len(p.links) {
+			overdue = time.After(p.watches[first].headStart())
+		}
+		select {
+		case r := <-results:
+			return r.value, r.err
+		case <-overdue:
+			p.advisor.Unanswered(first, uptime())
+		}
+	}
 }
 
 // readFurthest is read for a query that a stale node, or one of an ended chain, can answer too. If no

@@ -44,7 +44,7 @@ It refuses a request with under 15 s left, since a tap cannot outlive its purcha
 At first a denied tap was sent again whenever the till was opened. A test on real nodes had `kestrel tap` denied, raised the card's limit and tapped again, and the shop got 20 for a sale of 10.
 Forgetting a denied tap would miss one that a lying node had passed on. So the till saves the denial before it reports it, and from then on only waits.
 A till that restarted between a provisional receipt and its revocation reported no revocation, since only the receipt's cursor tells a node to. Saving that would put a synced write before every 'paid'.
-So every saved tap now begins with a `resumed` event, which takes back any provisional receipt before a node is asked. One that stands comes again. It is no `revoked`, since the earlier receipt may have been locked, and the till has none to name.
+It was [done in the end](bugs/restarted-till-hides-a-revocation.md), after a cheaper way had proved too weak.
 A till could also look for an earlier decline before each tap, but that would put a round trip before every signature. So one that has restarted may repeat a decline.
 
 Times are from the card's answer to a proven 'paid', and include the synced save. A throwaway program used the Go till and five validators on loopback, on 32 cores that also ran the scenario below. Six runs:

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"kestrel/chain"
@@ -32,7 +33,7 @@ func (*tapCommand) Help() string {
 
 It also finishes the taps that an earlier run has saved. Without --card it does only that. With --to and --amount, each run is a new payment.
 
-The exit codes are those of 'kestrel pay'. They speak of the new tap, or without one of the first that was not paid.`
+The exit codes are those of 'kestrel pay'. They speak of the new tap's request, or without a card of the first tap that was not paid.`
 }
 
 func (t *tapCommand) Validate() error {
@@ -59,37 +60,33 @@ func (t *tapCommand) Run(ctx context.Context, out io.Writer) error {
 		return err
 	}
 	defer c.Close()
-	screen := &tillScreen{out: out, progress: out, json: t.JSON, currency: c.Network().Currency, open: map[chain.ID]*payView{}, ends: map[chain.ID]error{}}
-	if t.JSON {
-		screen.progress = io.Discard
-	}
-	events := make(chan client.TapEvent)
-	till, err := c.OpenTill(screenedStore{client.TapFolder(t.Taps), screen}, func(event client.TapEvent) {
-		if event.Resumed { // This run has shown no receipt of that tap.
-			return
-		}
-		select {
-		case events <- event:
-		case <-ctx.Done():
-		}
-	})
-	if err != nil {
+	screen := newTillScreen(out, t.JSON, c.Network().Currency)
+	sale := &cardSale{client: c, screen: screen}
+	if err := t.open(ctx, sale); err != nil {
 		return err
 	}
-	defer till.Close()
-	defer cancel()
-	sale := &cardSale{client: c, till: till, screen: screen}
-	if t.Card != "" {
-		if err := t.begin(ctx, sale); err != nil {
-			return err
-		}
-	} else if len(screen.open) == 0 {
-		_, _ = fmt.Fprintf(screen.progress, "%s has no tap to finish\n", t.Taps)
+	screen.await(ctx)
+	sale.till.Close()
+	screen.giveUp(ctx.Err())
+	return t.suggestFrom(sale.end())
+}
+
+// open keeps the saved taps' events off the screen until the card has left. They are finished even if it signs nothing.
+func (t *tapCommand) open(ctx context.Context, sale *cardSale) (err error) {
+	sale.screen.mu.Lock()
+	defer sale.screen.mu.Unlock()
+	// The till forgets a tap once its last event has returned, so each is shown before that.
+	sale.till, err = sale.client.OpenTill(screenedStore{client.TapFolder(t.Taps), sale.screen}, func(event client.TapEvent) { sale.hear(ctx, event) })
+	if err == nil && t.Card != "" {
+		sale.notTaken = t.begin(ctx, sale)
+	} else if err == nil && len(sale.screen.open) == 0 {
+		_, _ = fmt.Fprintf(sale.screen.progress, "%s has no tap to finish\n", t.Taps)
 	}
-	return t.suggestFrom(screen.follow(ctx, events, sale))
+	return err
 }
 
 func (t *tapCommand) begin(ctx context.Context, sale *cardSale) error {
+	sale.request = t.Request.Request
 	key, err := keyfile.LoadP256(t.Card)
 	if err != nil {
 		return fmt.Errorf("a card needs a key from 'kestrel key new --p256': %w", err)
@@ -101,7 +98,7 @@ func (t *tapCommand) begin(ctx context.Context, sale *cardSale) error {
 		_, _ = fmt.Fprintf(sale.screen.progress, "  the card reads: %s", describePurchase(&terms.Purchase, sale.screen.currency))
 		return true
 	}
-	if sale.request = t.Request.Request; !t.Request.given {
+	if !t.Request.given {
 		if sale.request, err = sale.client.NewRequest(ctx, client.Sale{Payee: chain.Address(*t.To), Amount: chain.Amount(*t.Amount), Reference: t.Reference}); err != nil {
 			return err
 		}
@@ -109,7 +106,7 @@ func (t *tapCommand) begin(ctx context.Context, sale *cardSale) error {
 	return sale.tap(ctx)
 }
 
-// A cardSale is the request that a run takes a card for. An earlier run may have done so too.
+// A cardSale is the request that a run takes a card for. An earlier run may have done so too. The screen's lock guards it.
 type cardSale struct {
 	client  *client.Client
 	till    *client.CardTill
@@ -119,6 +116,8 @@ type cardSale struct {
 	// tapped is the latest tap, which began in this slot.
 	tapped chain.ID
 	began  chain.Slot
+	// notTaken is why this run has no tap, though it has a card.
+	notTaken error
 }
 
 func (s *cardSale) tap(ctx context.Context) error {
@@ -130,25 +129,45 @@ func (s *cardSale) tap(ctx context.Context) error {
 	tap, err := s.till.Take(ctx, shownCard{s.card, s.screen.progress}, s.request)
 	if err == nil {
 		s.tapped, s.began = tap.Purchase.ID(), chain.SlotAt(now)
-		s.screen.begin(s.tapped, "The card has left.")
+		s.screen.begin(s.tapped, tap.Purchase, "The card has left.")
 	}
 	return err
 }
 
-// review makes a decline of the latest tap speak for the request, as 'kestrel pay' does.
-func (s *cardSale) review(ctx context.Context, event client.TapEvent) client.TapEvent {
-	decline, declined := errors.AsType[*client.DeclinedError](event.Err)
-	if !declined || decline.Receipt.ID != s.tapped {
-		return event
+// hear shows an event, and makes a tap's failure speak for its request, as 'kestrel pay' does.
+func (s *cardSale) hear(ctx context.Context, event client.TapEvent) {
+	id, failure := event.Tap.Purchase.ID(), event.Err
+	if undecided, ok := errors.AsType[*client.UndecidedError](failure); ok {
+		id = undecided.ID
 	}
-	if decline.Receipt.Reason == chain.AlreadyPaid {
-		if receipt, err := s.client.AwaitRequest(ctx, s.request, chain.Final); err != nil {
-			event.Err = &client.UndecidedError{ID: s.tapped, Cause: fmt.Errorf("an earlier tap may have paid the request: %w", err)}
-		} else if receipt.Payer == event.Tap.Account() {
-			event.Receipt, event.Err = receipt, nil
+	if failure != nil {
+		event.Receipt, event.Err = s.client.ResolveAttempt(ctx, event.Tap.Purchase, chain.Final, failure)
+	}
+	s.screen.mu.Lock()
+	defer s.screen.mu.Unlock()
+	if event.Err != nil && s.wasDeclinedEarlier(failure) && s.tap(ctx) == nil {
+		delete(s.screen.open, id)
+		return
+	}
+	s.screen.show(id, event)
+}
+
+// wasDeclinedEarlier reports whether the latest tap has only repeated an earlier run's decline, whose cause may have gone.
+func (s *cardSale) wasDeclinedEarlier(failure error) bool {
+	decline, declined := errors.AsType[*client.DeclinedError](failure)
+	return declined && decline.Receipt.ID == s.tapped && decline.Receipt.Reason != chain.AlreadyPaid && decline.Receipt.Proof.Headers[0].Slot < s.began-1
+}
+
+// end returns what the exit code speaks of. If the card has not signed, a saved tap at the same request takes the new one's place.
+func (s *cardSale) end() error {
+	ends := s.screen.ends
+	for _, end := range slices.Backward(ends) {
+		if end.id == s.tapped || s.notTaken != nil && s.request.AttemptedBy(&chain.Receipt{ID: end.id, Purchase: end.purchase}) {
+			return end.err
 		}
-	} else if decline.Receipt.Proof.Headers[0].Slot < s.began-1 && s.tap(ctx) == nil {
-		delete(s.screen.open, decline.Receipt.ID) // It was an earlier run's, whose cause may have gone.
 	}
-	return event
+	if first := slices.IndexFunc(ends, func(end tapEnd) bool { return end.err != nil }); first >= 0 && s.notTaken == nil {
+		return ends[first].err
+	}
+	return s.notTaken
 }

@@ -1,54 +1,49 @@
 // A till that finishes alone. It follows the Go client's CardTill.
 
-import type { Hex, PaymentRequest, Progress } from "./api.js";
+import type { Hex, PaymentRequest } from "./api.js";
+import { type TapEvent, TapMachine, type TapNews, type TapStore, succeeds } from "./card-state.js";
 import { type Card, type CardTap, tapSigner } from "./card.js";
 import type { Client } from "./client.js";
-import { isWorthAnotherTry } from "./declines.js";
-import { AlteredError, ClosedError, DeclinedError, DeniedError, UndecidedError } from "./errors.js";
+import { ClosedError, UndecidedError } from "./errors.js";
 import type { Options } from "./options.js";
 import { purchaseId } from "./purchase.js";
-import type { Signer } from "./signer.js";
 import { neverExecutes } from "./verdict.js";
+import { sleep } from "./wait.js";
 
-/** Keeps a till's taps until they are settled, and a declined one until a tap some minutes later. It has a `Map`'s methods, which may also return promises. */
-export interface TapStore {
-  /** Is done once the tap would survive a loss of power. It replaces any tap with that id. */
-  set(id: Hex, tap: string): unknown;
-  delete(id: Hex): unknown;
-  entries(): Iterable<[Hex, string]> | Promise<Iterable<[Hex, string]>>;
-}
-
-/** News of a tap: a step that `track` would yield, a restart, or an error. */
-export interface TapEvent {
-  id: Hex;
-  /** Is absent if the error is about a saved one that cannot be read. */
-  tap?: CardTap;
-  step?: Progress;
-  /**
-   * One of the errors of `pay`. Unless the event is settled, the tap stays saved. After a DeniedError the till never sends
-   * it again, and only waits for the expiry. After any other it tries again when it is next opened.
-   */
-  error?: unknown;
-  /**
-   * The till has been opened again, and goes on with the tap. The event has no step. A provisional receipt from
-   * before may have been revoked meanwhile, so stop showing it as paid. If it stands, it comes again.
-   */
-  resumed?: true;
-  /** This is the tap's last event: a final receipt, a decline or an expiry. */
-  settled: boolean;
-}
+export type { TapEvent, TapStore };
 
 type Calls = Pick<Client, "readCard" | "recallDecline" | "track" | "wait">;
-type News = Pick<TapEvent, "step" | "error">;
-type Origin = "taken" | "resumed";
 
 /** A tap expires at most so long after it is taken. */
 const MOST_TAP_LIFE_SECONDS = 70;
+/** After a round that has settled nothing, a till pauses for twice as long each time. */
+const [LEAST_PAUSE_MS, LONGEST_PAUSE_MS] = [250, 30_000];
+
+/** A TapMachine whose calls take turns. No turn lasts through an event. */
+class OpenTap {
+  /** Ends the present round with the nodes, and the pause after it. */
+  round = new AbortController();
+  #turn: Promise<unknown> = Promise.resolve();
+
+  constructor(readonly machine: TapMachine) {}
+
+  inTurn<T>(work: () => T | Promise<T>): Promise<T> {
+    const done = this.#turn.then(work);
+    this.#turn = done.catch(() => {});
+    return done;
+  }
+
+  get toSend(): CardTap | undefined {
+    return this.machine.state === "declined" ? undefined : this.machine.taps[0];
+  }
+}
 
 /** Takes cards, and gets each tap paid after its card has left: past failed lanes and nodes, a revocation, and its own restart. */
 export class CardTill {
   #closed = false;
-  readonly #finishes = new Map<AbortController, Promise<void>>();
+  readonly #finishes = new Set<Promise<unknown>>();
+  /** Those that are not settled. */
+  readonly #taps = new Map<Hex, OpenTap>();
   /** The expiries of the taps that are saved as declined. */
   readonly #declined = new Map<Hex, number>();
 
@@ -66,7 +61,7 @@ export class CardTill {
    */
   static async open(client: Calls, store: TapStore, onEvent: (event: TapEvent) => unknown): Promise<CardTill> {
     const till = new CardTill(client, store, onEvent);
-    for (const [id, text] of [...(await store.entries())]) till.#begin(id, text, "resumed");
+    for (const [id, text] of [...(await store.entries())]) till.#resume(id, text);
     return till;
   }
 
@@ -77,97 +72,99 @@ export class CardTill {
   async take(card: Card, request: PaymentRequest, options: Options = {}): Promise<CardTap> {
     if (this.#closed) throw new ClosedError();
     const tap = await this.client.readCard(card, request, options);
-    const [id, text] = [purchaseId(tap.purchase), JSON.stringify(tap)];
-    await this.store.set(id, text);
-    this.#begin(id, text, "taken");
+    await this.#add(purchaseId(tap.purchase), JSON.parse(JSON.stringify(tap)));
+    this.#begin(this.#forgetDeclinesBefore(tap.purchase.expiry - MOST_TAP_LIFE_SECONDS));
     return tap;
   }
 
   /** Resolves once the last event is done. Taps that are not settled stay saved. */
   async close(): Promise<void> {
     this.#closed = true;
-    for (const stop of this.#finishes.keys()) stop.abort(new ClosedError());
-    await Promise.all(this.#finishes.values());
+    for (const { round } of this.#taps.values()) round.abort(new ClosedError());
+    await Promise.all(this.#finishes);
   }
 
-  #begin(id: Hex, text: string, origin: Origin): void {
-    if (this.#closed) return;
-    const stop = new AbortController();
-    const finish = this.#finish(id, text, origin, stop.signal).finally(() => this.#finishes.delete(stop));
-    this.#finishes.set(stop, finish);
+  #begin(work: Promise<unknown>): void {
+    const finish = work.finally(() => this.#finishes.delete(finish));
+    this.#finishes.add(finish);
   }
 
-  async #finish(id: Hex, text: string, origin: Origin, signal: AbortSignal): Promise<void> {
-    let tap: CardTap, signer: Signer;
+  #resume(id: Hex, text: string): void {
     try {
-      signer = tapSigner((tap = JSON.parse(text)));
-      if (purchaseId(tap.purchase) !== id) throw new AlteredError(id);
+      const tap = new OpenTap(new TapMachine(id, this.store, text));
+      if (!tap.toSend) return this.#remember(tap.machine);
+      this.#taps.set(id, tap);
+      this.#begin(this.#finish(tap));
     } catch (cause) {
-      return this.#report({ id, error: new UndecidedError(id, cause), settled: false });
+      this.#begin(succeeds(() => this.onEvent({ id, error: new UndecidedError(id, cause), settled: false })));
     }
-    if (tap.declined) return this.#remember(id, tap);
-    // The till cannot know what the shop was last shown: saving that would put a write before every 'paid'.
-    if (origin === "resumed") await this.#report({ id, tap, resumed: true, settled: false });
-    for await (const news of this.#follow(id, tap, signer, signal)) {
-      const settled = news.step ? ["final", "sealed"].includes(news.step.level) : neverExecutes(news.error);
-      if (settled || news.step || !this.#closed) await this.#report({ id, tap, ...news, settled });
+  }
+
+  async #add(id: Hex, signed: CardTap): Promise<void> {
+    const known = this.#taps.get(id);
+    const tap = known ?? new OpenTap(new TapMachine(id, this.store));
+    const adding = tap.inTurn(async () => {
+      if (this.#taps.get(id) !== tap) return false; // It has just been settled.
+      await tap.machine.add(signed);
+      if (!tap.machine.level) tap.round.abort(); // A round that has a receipt must go on watching that.
+      return true;
+    });
+    this.#taps.set(id, tap);
+    if (!known) this.#begin(this.#finish(tap));
+    if (!(await adding)) await this.#add(id, signed);
+  }
+
+  /** Goes to the nodes again and again, until the tap is settled. */
+  async #finish(tap: OpenTap): Promise<void> {
+    for (let pauseMs = LEAST_PAUSE_MS; ;) {
+      const sent = await tap.inTurn(() => this.#beginRound(tap));
+      if (!sent) return;
+      const { signal } = tap.round;
+      for await (const news of this.#follow(tap.machine.id, sent, signal)) {
+        if (news.error instanceof ClosedError || (news.error as Error | undefined)?.cause instanceof ClosedError)
+          return;
+        if (news.step || neverExecutes(news.error) || !signal.aborted) await this.#report(tap, news);
+      }
+      if (tap.toSend === sent && (await succeeds(() => sleep(pauseMs, signal))))
+        pauseMs = Math.min(2 * pauseMs, LONGEST_PAUSE_MS);
     }
-    await this.#forgetDeclinesBefore(tap.purchase.expiry - MOST_TAP_LIFE_SECONDS);
+  }
+
+  #beginRound(tap: OpenTap): CardTap | undefined {
+    tap.round = new AbortController();
+    if (tap.toSend && !this.#closed) return tap.toSend;
+    if (tap.machine.state === "declined") this.#remember(tap.machine);
+    this.#taps.delete(tap.machine.id);
+    return undefined;
+  }
+
+  async *#follow(id: Hex, sent: CardTap, signal: AbortSignal): AsyncGenerator<TapNews> {
+    try {
+      // A refusal has no proof, and the expiry will.
+      if (sent.denied) yield { sent, step: await this.client.wait(id, { signal }) };
+      else for await (const step of this.client.track(tapSigner(sent), sent.purchase, { signal })) yield { sent, step };
+    } catch (error) {
+      yield { sent, error };
+    }
+  }
+
+  async #report(tap: OpenTap, news: TapNews): Promise<void> {
+    const { event, again } = await tap.inTurn(() => tap.machine.hear(news));
+    if (!event) return;
+    const kept = await succeeds(() => this.onEvent(event));
+    await tap.inTurn(() => tap.machine.told(event, kept));
+    if (again) await this.#report(tap, news);
   }
 
   /** Makes the account's next tap at the request a new attempt. */
-  #remember(id: Hex, declined: CardTap): void {
+  #remember({ id, taps }: TapMachine): void {
     this.client.recallDecline(id);
-    this.#declined.set(id, declined.purchase.expiry);
+    this.#declined.set(id, taps[0]!.purchase.expiry);
   }
 
-  /** Takes a time that has passed. No tap can repeat an attempt that has expired. */
+  /** Takes a time that has passed. No tap can repeat an attempt that has expired. If the store fails, the next start finds it. */
   async #forgetDeclinesBefore(past: number): Promise<void> {
-    try {
-      for (const [id, expiry] of this.#declined)
-        if (expiry < past && this.#declined.delete(id)) await this.store.delete(id);
-    } catch {
-      // The next start finds it.
-    }
-  }
-
-  async *#follow(id: Hex, tap: CardTap, signer: Signer, signal: AbortSignal): AsyncGenerator<News> {
-    if (!tap.denied) {
-      try {
-        for await (const step of this.client.track(signer, tap.purchase, { signal })) yield { step };
-      } catch (error) {
-        // A shop that hears of a denial takes another payment. So it hears only once no restart can send this one.
-        if (!(error instanceof DeniedError) || (await this.#markDenied(id, tap))) yield { error };
-      }
-    }
-    // A denial has no proof, and the expiry will.
-    if (tap.denied)
-      yield await this.client.wait(id, { signal }).then(
-        (step) => ({ step }),
-        (error) => ({ error }),
-      );
-  }
-
-  async #markDenied(id: Hex, tap: CardTap): Promise<boolean> {
-    tap.denied = true;
-    try {
-      await this.store.set(id, JSON.stringify(tap));
-      return true;
-    } catch {
-      return false;
-    }
-  }
-
-  async #report(event: TapEvent): Promise<void> {
-    try {
-      await this.onEvent(event);
-      const { id, tap, error, settled } = event;
-      if (settled && tap && error instanceof DeclinedError && isWorthAnotherTry(error.receipt)) {
-        this.#remember(id, tap);
-        await this.store.set(id, JSON.stringify({ ...tap, declined: true }));
-      } else if (settled) await this.store.delete(id);
-    } catch {
-      // The tap stays saved, so its last event comes again.
-    }
+    for (const [id, expiry] of this.#declined)
+      if (expiry < past && this.#declined.delete(id)) await succeeds(() => this.store.delete(id));
   }
 }

@@ -1,13 +1,15 @@
 // The till's side of docs/cards.md.
 
-import type { Address, Hex, PaymentRequest, Purchase, Status } from "./api.js";
+import type { Address, Block, Hex, PaymentRequest, Purchase, Status } from "./api.js";
 import { Tag, bytes32, bytes64, fromHex, hash, join, toHex, u64, u8 } from "./bytes.js";
-import { AlteredError, CardError } from "./errors.js";
+import { AlteredError, CardError, StaleError } from "./errors.js";
 import { Key } from "./key.js";
-import type { Network } from "./network.js";
+import { type Network, verifyAnchor } from "./network.js";
+import type { Nodes } from "./nodes.js";
 import { AbsentCard, SCHEME_CARD, lowSignature } from "./p256.js";
 import { SLOT_MS, digestOf, encodeTerms, purchaseId, savable } from "./purchase.js";
 import type { Signer } from "./signer.js";
+import { Tour, promptly } from "./tour.js";
 
 /** The way to a card in a reader's field, as PC/SC and NFC libraries give it. */
 export interface Card {
@@ -23,7 +25,7 @@ export interface CardTap {
   stamp: Hex;
   signature: Hex;
   send_seed: Hex;
-  /** A `CardTill` has reported a denial, and so sends the tap no more. */
+  /** A `CardTill` has reported that the nodes refuse it, and so sends it no more. */
   denied?: boolean;
   /** It is settled, and only saved so that a restarted till does not make the same attempt again. */
   declined?: boolean;
@@ -43,10 +45,30 @@ export function checkTapLife(request: PaymentRequest, now: number): void {
     throw new CardError("request_ending", "the request expires too soon for a card");
 }
 
+const covers = (slot: number, purchase: Purchase): boolean => purchase.expiry * 1000 - slot * SLOT_MS <= MAX_TAP_AGE_MS;
+
 export function stampFor(purchase: Purchase, latest: Pick<Status, "locked" | "slot"> | undefined): Hex {
-  if (!latest?.locked?.seq || purchase.expiry * 1000 - latest.slot * SLOT_MS > MAX_TAP_AGE_MS)
-    throw new CardError("offline", "the till is offline");
+  if (!latest?.locked?.seq || !covers(latest.slot, purchase)) throw new CardError("offline", "the till is offline");
   return toHex(join(u64(latest.locked.seq), bytes32(latest.locked.hash).subarray(0, 8)));
+}
+
+/** Returns what the next stamp is made of. A node's word costs no round trip, and will do until a lane has refused a stamp. */
+export async function latestLocked(
+  nodes: Nodes,
+  purchase: Purchase,
+  signal: AbortSignal | undefined,
+): Promise<Nodes["latest"]> {
+  if (!nodes.stampsDoubted) return nodes.latest;
+  const prove = (signal: AbortSignal) => {
+    const tour = new Tour(nodes, signal);
+    return tour.read(async (link) => {
+      const { anchor } = await tour.call<Block>(link, "kestrel_block", {});
+      const { header, level } = verifyAnchor(link.network, anchor ?? { headers: [] });
+      if (level !== "final" || !covers(header.slot, purchase)) throw new StaleError();
+      return { locked: header, slot: header.slot };
+    });
+  };
+  return promptly(nodes, signal, prove).catch(() => nodes.latest);
 }
 
 async function exchange(card: Card, command: Uint8Array): Promise<Uint8Array> {

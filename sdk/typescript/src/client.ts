@@ -20,7 +20,16 @@ import type {
 } from "./api.js";
 import { bytes32, millionths, toHex } from "./bytes.js";
 import { cancelRequest, checkFences, proveCancelled, withdraw } from "./cancel.js";
-import { type Card, type CardTap, checkTapLife, selectCard, signTap, stampFor, takesCards } from "./card.js";
+import {
+  type Card,
+  type CardTap,
+  checkTapLife,
+  latestLocked,
+  selectCard,
+  signTap,
+  stampFor,
+  takesCards,
+} from "./card.js";
 import { changeHome, homeOf } from "./home.js";
 import { admitKind, removeKind, setHomeKind } from "./kind-home.js";
 import { NO_FENCE, WITHDRAWAL, readFence, requestFenceKey } from "./fence.js";
@@ -116,7 +125,7 @@ import { type Ahead, fixedAttempt, signAhead } from "./tap.js";
 import { READ_PATIENCE_MS, awaitSeal, belowSeals, raise } from "./seal.js";
 import { type RequestQuestion, Till } from "./till.js";
 import { Timekeeper } from "./timekeeper.js";
-import { BRIEFLY_MS, Tour } from "./tour.js";
+import { BRIEFLY_MS, Tour, promptly } from "./tour.js";
 import { checkNodeUrl, redact } from "./url.js";
 import { verdictOn } from "./verdict.js";
 import { abortable, withTimeout, within } from "./wait.js";
@@ -348,6 +357,7 @@ export class Client {
     const sale = readRequest(request);
     this.#checkChainOf(sale);
     checkTapLife(sale, await this.time(options));
+    if (!takesCards(this.network)) await this.status(options).catch(() => {}); // The chain may have switched meanwhile.
     if (!takesCards(this.network)) throw new OldProtocolError("cards need version 5 of the protocol");
     const holder = await selectCard(card);
     const attempt = (fence: number) => this.#purchaseFor(sale, holder.account, fence, PROMPT_LIFETIME_MS);
@@ -357,8 +367,9 @@ export class Client {
       !isReusable(sale) &&
       !sale.open &&
       purchaseId(first) === purchaseId(purchaseOf(sale, holder.account));
-    const purchase = isShared ? first : attempt(await this.fenceFor(sale, holder.account, options));
-    return signTap(card, holder.key, purchase, stampFor(purchase, this.#nodes.latest));
+    const purchase = isShared ? first : attempt(await this.#readFence(sale, holder.account, options.signal));
+    const stamp = stampFor(purchase, await latestLocked(this.#nodes, purchase, options.signal));
+    return signTap(card, holder.key, purchase, stamp);
   }
 
   /** Tells of an attempt that was declined before this client began, so that `readCard` makes a new one. A `CardTill` does that itself. */
@@ -527,14 +538,24 @@ export class Client {
     checkMembers(options, OPTIONS);
     request = readRequest(request);
     if (!marksRequest(request.salt)) return 0;
-    const key = requestFenceKey(request, parseAddress(payer));
+    const account = parseAddress(payer);
+    const read = () => this.#readFence(request, account, options.signal);
     const proving = withTimeout(2 * this.#nodes.patienceMs, options.signal, (signal) =>
       this.#timekeeper.awaitProof(signal),
     );
-    const [proof, fence] = await Promise.allSettled([proving, readFence(this, key, options.signal)]);
+    const [proof, fence] = await Promise.allSettled([proving, read()]);
     // Only a proof can say that the chain has no fences.
     if (fence.status === "fulfilled" && fence.value) return fence.value;
-    return proof.status === "fulfilled" ? readFence(this, key, options.signal) : NO_FENCE;
+    return proof.status === "fulfilled" ? read() : NO_FENCE;
+  }
+
+  /** Is prompt, since a card may be waiting. */
+  async #readFence(request: PaymentRequest, payer: Hex, signal: AbortSignal | undefined): Promise<number> {
+    if (!marksRequest(request.salt)) return 0;
+    const key = requestFenceKey(request, payer);
+    const fence = await promptly(this.#nodes, signal, (signal) => readFence(this, key, signal));
+    const own = isReusable(request) && this.#nodes.declines.codeFence(payer, request, this.#nodes.clock.now() ?? 0);
+    return (fence === NO_FENCE && own) || fence;
   }
 
   async #payRequest(

@@ -1,5 +1,5 @@
 import type { Hex } from "./api.js";
-import { DeniedError, RpcError } from "./errors.js";
+import { DeniedError, KestrelError, RpcError } from "./errors.js";
 
 // A denial is reported once it has lasted this long, at one node after another. A node can lag almost a second behind an authorization
 // before it calls itself stale. And an earlier send may be executing, which takes longer to rule out.
@@ -48,4 +48,9 @@ export class Denials {
     const needed = this.#open > 0 ? LASTS_AFTER_A_SEND_MS : LASTS_MS;
     if (this.#latest - this.#first >= needed) throw new DeniedError(id, refusal);
   }
+}
+
+/** Is for another reason than the card's authority, such as the stamp. It is the cause of an UndecidedError. */
+export class TapRefused extends KestrelError {
+  override message = "the nodes refuse the tap";
 }

@@ -93,6 +93,8 @@ export class Nodes {
   liveLanes = [0];
   /** That status, for a card's stamp. */
   latest: Pick<Status, "locked" | "slot"> | undefined;
+  /** A lane has refused a stamp, so a node's word will no longer do for one. */
+  stampsDoubted = false;
   readonly sales = new OpenSales();
   readonly watches: readonly Watch[];
 

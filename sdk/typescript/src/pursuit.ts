@@ -1,6 +1,6 @@
 import type { Acceptance, Hex, Level, Payment, Progress, ProvenReceipt, Purchase, Receipt, Revocation } from "./api.js";
 import { NoRoom } from "./backlog.js";
-import { Denials, isDenial } from "./denials.js";
+import { Denials, TapRefused, isDenial } from "./denials.js";
 import {
   DeclinedError,
   DeniedError,
@@ -21,6 +21,7 @@ import { LEVELS, rank } from "./level.js";
 import { Nearby } from "./nearby.js";
 import type { Network } from "./network.js";
 import type { Link } from "./nodes.js";
+import { AbsentCard } from "./p256.js";
 import { verifyReceipt } from "./proof.js";
 import { SLOT_MS, hasEvidence, mayPrompt, signPaymentAsync } from "./purchase.js";
 import { Unconfirmed } from "./quorum.js";
@@ -86,6 +87,8 @@ export class Pursuit {
   #sealed = false;
   /** Why nothing more can be sent, if a node has refused the purchase for good. */
   #refusal: RpcError | undefined;
+  /** The node that has done so first, whose word alone is not enough. */
+  #refuser: number | undefined;
   /** The sends that failed through no fault of the purchase. */
   #detours = 0;
   #relayed = 0;
@@ -440,6 +443,9 @@ export class Pursuit {
     } else if (refusal.stale || refusal.reason === "no_such_lane") {
       throw new StaleError(); // It judges by an old state: we sign only for lanes that are proven.
     } else {
+      nodes.stampsDoubted ||= refusal.reason === "bad_stamp";
+      if ((this.#refuser ??= link.node) === link.node && nodes.count > 1)
+        throw new KestrelError(`one node refuses it: ${refusal.message}`);
       this.#refusal = refusal;
     }
     this.#tooLate = true; // Finality will tell.
@@ -468,6 +474,8 @@ export class Pursuit {
     if (answer.state !== "pending" && answer.state !== "dropped") throw new StaleError();
     this.#executed = undefined;
     if (answer.state === "pending" && this.#expiredFor(VERDICT_DUE_MS)) throw new StaleError();
+    const tapRefused = this.#refusal && this.wallet?.key instanceof AbsentCard && !this.#expiredFor(0);
+    if (answer.state === "pending" && tapRefused) throw new TapRefused(); // The customer is waiting, and can tap again.
     if (answer.state === "pending") return undefined;
     this.#denials.dropped();
     throw new Dropped("the payment was dropped");
@@ -506,6 +514,7 @@ export class Pursuit {
   async #setBack(failure: unknown): Promise<undefined> {
     if (failure instanceof ExpiredError || failure instanceof SignerError || failure instanceof DeniedError)
       throw failure;
+    if (failure instanceof TapRefused) throw new UndecidedError(this.id, failure, this.#refusal);
     if (failure instanceof UnprovenError || (failure instanceof NotSealedError && this.tour.signal?.aborted))
       throw new UndecidedError(this.id, failure, this.#refusal);
     if (failure instanceof Moved) return void (this.tour.node = failure.node); // The next node is only asked.
@@ -521,7 +530,7 @@ export class Pursuit {
         return void (await this.tour.findRoom(failure.room));
       }
       this.#tooLate ||= this.#expiredFor(CLOCK_ERROR_MS);
-      const othersLeft = this.wallet && this.#tooLate && this.tour.failures + 1 < this.tour.nodes.count;
+      const othersLeft = this.tour.failures + 1 < this.tour.nodes.count;
       if (othersLeft && saysNever(failure) && failure.reason !== "no_method")
         failure = new KestrelError(`the node does not tell: ${failure.message}`); // Another may.
       if (!(failure instanceof Hedged)) await this.tour.recover(failure, this.wallet && this.#lifeMs);

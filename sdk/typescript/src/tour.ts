@@ -9,7 +9,7 @@ import { type Link, type Nodes, epochNeededFor, isLeftBehind } from "./nodes.js"
 import { LEAST_PAUSE_MS, LONGEST_PAUSE_MS, doubled, hintOf, spread } from "./pause.js";
 import { Poll } from "./poll.js";
 import { climb } from "./merkle.js";
-import { abortable, sleep } from "./wait.js";
+import { abortable, settlesWithin, sleep, within } from "./wait.js";
 
 /** How long a node may hold a query for a position or a proof. */
 export const BRIEFLY_MS = 1500;
@@ -334,4 +334,24 @@ export class Tour {
       await this.recover(failure);
     }
   }
+}
+
+/** Returns the first result of a read. Whenever a head start passes without one, it begins that read again at the next node. */
+export function promptly<T>(
+  nodes: Nodes,
+  signal: AbortSignal | undefined,
+  read: (signal: AbortSignal) => Promise<T>,
+): Promise<T> {
+  const [stop, reads] = [new AbortController(), [] as Promise<T>[]];
+  const race = async (): Promise<T> => {
+    for (;;) {
+      const first = nodes.advisor.best();
+      reads.push(read(stop.signal));
+      const result = Promise.race(reads);
+      if (reads.length === nodes.count || (await settlesWithin(result, nodes.watches[first]!.headStartMs)))
+        return result;
+      nodes.advisor.unanswered(first, performance.now());
+    }
+  };
+  return within(signal, stop, race).finally(() => stop.abort());
 }

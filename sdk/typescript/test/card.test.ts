@@ -177,7 +177,7 @@ test("a denied tap is never sent again, and one under another id not at all", { 
   };
   const errors: unknown[] = [];
   const run = async (events: number) => {
-    const till = await sdk.CardTill.open(denying, store, ({ error, resumed }) => resumed || errors.push(error));
+    const till = await sdk.CardTill.open(denying, store, ({ error }) => errors.push(error));
     while (errors.length < events) await sleep(1);
     await till.close();
   };
@@ -190,27 +190,6 @@ test("a denied tap is never sent again, and one under another id not at all", { 
   store.set("0x01", JSON.stringify(tap));
   await run(4);
   assert.ok(sends === 1 && errors[3] instanceof sdk.UndecidedError);
-});
-
-test("a restarted till first takes back an earlier provisional receipt", { timeout: 120_000 }, async (t) => {
-  const [client, store] = [await connect(t), new Map<sdk.Hex, string>()];
-  const tap = await client.readCard(card, sell(client));
-  const provisional = { level: "provisional" } as sdk.Progress;
-  const showing = {
-    readCard: async () => tap,
-    recallDecline() {},
-    async *track() {
-      yield provisional;
-    },
-    wait: () => assert.fail(),
-  };
-  const heard: unknown[] = [];
-  const open = () => sdk.CardTill.open(showing, store, ({ resumed, step }) => heard.push(resumed ? "resumed" : step));
-  const till = await open();
-  await till.take(card, sell(client));
-  await till.close();
-  await (await open()).close();
-  assert.deepEqual(heard, [provisional, "resumed", provisional]);
 });
 
 test("every tap that is revoked is paid again", { timeout: 180_000 }, async (t) => {

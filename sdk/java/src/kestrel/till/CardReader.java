@@ -35,7 +35,12 @@ final class CardReader {
   }
 
   private byte[] exchange(byte[] command) throws IOException {
-    byte[] response = card.transmit(command.clone());
+    byte[] response;
+    try {
+      response = card.transmit(command.clone());
+    } catch (RuntimeException e) { // That is how Android 13 and javax.smartcardio report a card that has left.
+      throw new IOException(e);
+    }
     Check.that(response != null && response.length >= 2, "its response has no status");
     byte[] status = slice(response, response.length - 2, response.length);
     Check.that(Bytes.number(status) == OK, "it answered with the status " + Bytes.hex(status));

@@ -12,7 +12,7 @@ import java.util.Set;
 
 /** Follows changes of validators, by "Proving an epoch" in docs/protocol.md. An instance checks one proof. */
 final class Epochs {
-  private static final int OPERATORS = 5, VALIDATORS = 6, RESTART = 7;
+  private static final int OPERATORS = 5, VALIDATORS = 6, RESTART = 7, END = 8;
   private static final int ADD = 1, REMOVE = 2, REKEY = 3, MOVE = 4;
   private static final int LAST_WITH_RESTARTS = 4;
 
@@ -38,6 +38,21 @@ final class Epochs {
       network.verifyCertificate(beginning);
     }
     return network;
+  }
+
+  /** Checks that over two thirds of the operators in office have ended the chain. */
+  static void verifyEnd(Network known, Json proof) {
+    Epochs check = new Epochs(known, proof, null);
+    try {
+      check.verifySuccession();
+    } catch (IllegalArgumentException e) { // The act may be drafted on another side of a fork, and still be signed by those of ours.
+      check.next.operators = check.previous.operators;
+    }
+    Cursor act = check.open(proof.get("act").get("raw").bytes());
+    act.take(8 + 4);
+    Check.that(act.number(1) == END, "the act does not end the chain");
+    act.take(32);
+    check.verifyApproval(act, true);
   }
 
   private Epochs(Network before, Json proof, List<Header> headers) {
@@ -94,16 +109,23 @@ final class Epochs {
     return hash;
   }
 
-  /** Reads the rest of an act, and returns its digest if over two thirds of the latest operators have signed it. */
   private byte[] verifyApproval(Cursor act) {
+    return verifyApproval(act, false);
+  }
+
+  /** Reads the rest of an act, and returns its digest if over two thirds of the latest operators have signed it. */
+  private byte[] verifyApproval(Cursor act, boolean passOverStrangers) {
     List<String> operators = next.operators.get(next.operators.size() - 1);
     byte[] digest = Tag.ACT.hash(act.taken());
-    long count = act.number(4);
+    long count = 0;
     String last = "";
-    for (long i = 0; i < count; i++) {
+    for (long left = act.number(4); left > 0; left--) {
       String key = hex(act.take(32));
-      Check.that(key.compareTo(last) > 0 && operators.contains(key) && before.signed(key, digest, act.take(64)), "an approval is forged");
+      byte[] signature = act.take(64);
+      if (passOverStrangers && !operators.contains(key)) continue;
+      Check.that(key.compareTo(last) > 0 && operators.contains(key) && before.signed(key, digest, signature), "an approval is forged");
       last = key;
+      count++;
     }
     Check.that(act.ended() && 3 * count > 2L * operators.size(), "the operators have not approved the act");
     return digest;

@@ -30,6 +30,11 @@ final class Failure {
     return retry.equals("later");
   }
 
+  /** Whether the node says that it serves the till's chain no longer, or never has. */
+  boolean doubtsChain() {
+    return reason.equals(Payment.CHAIN_ENDED) || reason.equals("wrong_chain");
+  }
+
   boolean saysNever() {
     return retry.equals("never");
   }

@@ -8,17 +8,19 @@ import java.util.Set;
 /** What a till knows of its chain and its nodes, which it keeps fresh. Other threads may read only the volatile fields. */
 final class Nodes {
   private static final long POLL = 2000, HEAD_START = 100, LEAST_SILENCE = 50, EPOCHS_TIMEOUT = 10_000, CLOCK_TOLERANCE = 10_000;
+  /** How long a node is taken to serve the chain that it has named, and how long a doubted stamp waits for a proven one. */
+  private static final long CHECK_LASTS = 10_000, PROOF_PATIENCE = 10_000;
 
   /** A current node's word on the chain's time, and the stamp of its locked partial block. */
   final class Sighting {
     final long slotMillis;
-    final byte[] stamp;
+    byte[] stamp;
     private final long at = loop.now(), atWall = loop.wallClock();
 
     Sighting(Json status) {
       slotMillis = 500 * Math.min(status.get("slot").number(), 2 * Bytes.MAX_U32);
       Json locked = status.get("locked");
-      stamp = Bytes.join(Bytes.u64(locked.get("seq").number()), Bytes.slice(locked.get("hash").hash(), 0, 8));
+      stamp = stampOf(locked.get("seq").number(), locked.get("hash").hash());
       Check.that(slotMillis > 0 && locked.get("seq").number() > 0, "the chain has not begun");
     }
 
@@ -43,6 +45,9 @@ final class Nodes {
   volatile long provenSeq;
   /** Most nodes keep their latest epoch from this library. It could then send a tap, but not verify its receipt. */
   volatile boolean refusedAsOld;
+  /** The operators are proven to have ended the chain. */
+  volatile boolean ended;
+  Runnable onEnd = () -> {};
   /** What went wrong last at each node, while the till connects. */
   final String[] problems;
   private final byte[] chain;
@@ -50,7 +55,13 @@ final class Nodes {
   /** How long each node's latest status took, and how many it has given. */
   private final long[] roundTrips, statuses;
   private final boolean[] asking, learning;
+  /** A status does not name its chain, and a successor may take over a URL. So a node shows its genesis at first, after a failure, and now and then. */
+  private final boolean[] unchecked;
+  private final long[] checkedAt;
+  /** A node's word costs nothing, and will do for a stamp until a lane has refused one. */
+  private boolean stampsDoubted, stampProven;
   private final Set<Integer> refusers = new HashSet<>();
+  private Runnable onConnect;
   private int polls;
   /** How far the chain's time is at least ahead of the loop's, by a final block. */
   private long provenLead = Long.MIN_VALUE;
@@ -64,6 +75,8 @@ final class Nodes {
     Arrays.fill(problems, "it did not answer");
     asking = new boolean[count];
     learning = new boolean[count];
+    unchecked = new boolean[count];
+    checkedAt = new long[count];
     roundTrips = new long[count];
     statuses = new long[count];
     lanes = new long[count];
@@ -72,25 +85,69 @@ final class Nodes {
 
   /** Gets the genesis and the epochs from whichever node gives them first, and then keeps asking for the status. */
   void connect(Runnable connected) {
-    for (int node = 0; node < advisor.count; node++) connect(node, connected);
+    onConnect = connected;
+    Arrays.fill(unchecked, true);
+    for (int node = 0; node < advisor.count; node++) connect(node);
   }
 
-  private void connect(int node, Runnable connected) {
-    if (network != null) return;
-    loop.call(node, "kestrel_network", Json.object("successor", true), EPOCHS_TIMEOUT, checked((answer, failure) -> {
-      if (failure != null) {
-        problems[node] = failure.message;
-        loop.after(Math.max(500, failure.hintMillis), () -> connect(node, connected));
-        return;
-      }
-      Genesis genesis = new Genesis(answer.get("genesis"));
-      Check.that(Arrays.equals(genesis.chain, chain), "it serves another chain, " + Bytes.hex(genesis.chain));
-      if (network != null) return;
-      network = new Network(genesis, ed25519);
-      for (int each = 0; each < advisor.count; each++) askStatus(each);
-      loop.after(POLL, this::poll);
-      connected.run();
+  private void connect(int node) {
+    asking[node] = true;
+    checkChain(node, EPOCHS_TIMEOUT, failure -> {
+      asking[node] = false;
+      if (failure == null) askStatus(node);
+      else if (network == null) loop.after(Math.max(500, failure.hintMillis), () -> connect(node));
+    });
+  }
+
+  private interface Outcome {
+    /** The failure is null if all is well. */
+    void accept(Failure failure);
+  }
+
+  private void checkChain(int node, long timeout, Outcome outcome) {
+    checkedAt[node] = loop.now();
+    loop.call(node, "kestrel_network", Json.object("successor", true), timeout, checked((answer, failure) -> {
+      if (failure == null) admit(answer.get("genesis"));
+      else problems[node] = failure.message;
+      unchecked[node] = failure != null;
+      if (failure != null) advisor.setUnanswered(node, true);
+      loop.after(0, () -> outcome.accept(failure));
     }));
+  }
+
+  private void admit(Json served) {
+    Genesis genesis = new Genesis(served);
+    if (network != null) hearSuccessor(served);
+    Check.that(Arrays.equals(genesis.chain, chain), "it serves another chain, " + Bytes.hex(genesis.chain));
+    boolean first = network == null;
+    // Any genesis passes for one of version 1, with the same id, if a node leaves its version out.
+    if (first || network.committees.size() == 1 && network.latest().protocol < genesis.committee.protocol) network = new Network(genesis, ed25519);
+    if (!first) return;
+    loop.after(POLL, this::poll);
+    onConnect.run();
+  }
+
+  /** Has a node prove that the chain has ended, if it can, and then goes on. */
+  void checkEnd(int node, Runnable then) {
+    Json params = Json.object("after", network.latest().epoch, "protocol", (long) Network.PROTOCOL);
+    loop.call(node, "kestrel_epochs", params, 2 * Advisor.PATIENCE, checked((answer, failure) -> {
+      if (failure == null) hearEnd(answer.get("end"));
+      if (ended) loop.after(0, then);
+      else checkChain(node, Advisor.PATIENCE, ignored -> then.run());
+    }));
+  }
+
+  private void hearSuccessor(Json genesis) {
+    for (Json parent = genesis.get("parent"); parent.exists(); parent = parent.get("genesis").get("parent")) {
+      if (Arrays.equals(parent.get("chain_id").hash(), chain)) hearEnd(parent.get("end"));
+    }
+  }
+
+  private void hearEnd(Json proof) {
+    if (ended || !proof.exists()) return;
+    Epochs.verifyEnd(network, proof);
+    ended = true;
+    onEnd.run();
   }
 
   /** Gives a reply a failure instead, if it finds the result malformed or false. */
@@ -107,9 +164,12 @@ final class Nodes {
 
   /** Asks the node in use, and one more in turn. So a node that hides a change of validators cannot do so for long. */
   private void poll() {
+    if (ended) return;
     loop.after(POLL, this::poll);
     refresh();
-    askStatus(polls++ % advisor.count);
+    int node = polls++ % advisor.count;
+    askStatus(node);
+    if (!unchecked[node] && loop.now() - checkedAt[node] > CHECK_LASTS) checkChain(node, 2 * Advisor.PATIENCE, ignored -> {});
   }
 
   /** Asks the node in use for its status, and the next as well if that is not current soon. */
@@ -141,6 +201,13 @@ final class Nodes {
   void askStatus(int node) {
     if (asking[node]) return;
     asking[node] = true;
+    if (unchecked[node]) {
+      checkChain(node, 2 * Advisor.PATIENCE, failure -> {
+        asking[node] = false;
+        if (failure == null) askStatus(node);
+      });
+      return;
+    }
     long askedAt = loop.now(), heard = statuses[node];
     loop.after(silenceLimit(node), () -> {
       if (statuses[node] == heard) advisor.setUnanswered(node, true);
@@ -148,7 +215,8 @@ final class Nodes {
     loop.call(node, "kestrel_status", Json.object(), 2 * Advisor.PATIENCE, checked((status, failure) -> {
       asking[node] = false;
       advisor.setUnanswered(node, failure != null || status.get("as_of").get("stale").flag());
-      if (failure == null) noteStatus(node, status, loop.now() - askedAt);
+      if (failure != null) unchecked[node] = true;
+      else if (!unchecked[node]) noteStatus(node, status, loop.now() - askedAt);
     }));
   }
 
@@ -162,20 +230,37 @@ final class Nodes {
       learning[node] = true;
       learnEpochs(node, () -> learning[node] = false);
     }
+    if (status.get("ended").flag() && !ended) checkEnd(node, () -> {});
     if (status.get("as_of").get("stale").flag()) return;
     if (sighting == null) advisor.expect(Math.min(roundTrip, Advisor.PATIENCE));
-    if (sighting == null || node == advisor.best(-1) || sighting.age() >= POLL) weigh(node, new Sighting(status));
+    if (sighting == null || node == advisor.best(-1) || sighting.age() >= POLL || stampsDoubted && !stampProven) weigh(node, new Sighting(status));
+  }
+
+  void doubtStamps() {
+    if (stampsDoubted) return;
+    stampsDoubted = true;
+    for (int node = 0; node < advisor.count; node++) askStatus(node);
+  }
+
+  private static byte[] stampOf(long seq, byte[] hash) {
+    return Bytes.join(Bytes.u64(seq), Bytes.slice(hash, 0, 8));
   }
 
   /** A time that is too late would stretch all that the till signs. So the node must prove one that is later than expected. */
   private void weigh(int node, Sighting told) {
-    if (adopt(told)) return;
+    if (stampsDoubted ? stampProven && sighting.age() < POLL : adopt(told)) return;
     loop.call(node, "kestrel_block", Json.object(), 2 * Advisor.PATIENCE, checked((block, failure) -> {
-      if (failure != null) return;
+      if (failure != null) {
+        if (sighting != null && sighting.age() > PROOF_PATIENCE && adopt(told)) stampProven = false;
+        return;
+      }
       List<Header> headers = Network.headers(block.get("anchor"));
       if (network.verifyAnchor(headers, block.get("anchor").get("certificate")) != Level.FINAL) return;
-      provenLead = Math.max(provenLead, 500 * headers.get(0).slot - loop.now());
-      if (sighting == null || sighting.at <= told.at) adopt(told);
+      Header header = headers.get(0);
+      provenLead = Math.max(provenLead, 500 * header.slot - loop.now());
+      if (told.slotMillis - 500 * header.slot > CLOCK_TOLERANCE) return;
+      told.stamp = stampOf(header.seq, header.hash);
+      if ((sighting == null || !stampProven && stampsDoubted || sighting.at <= told.at) && adopt(told)) stampProven = stampsDoubted;
     }));
   }
 

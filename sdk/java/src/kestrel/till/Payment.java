@@ -11,7 +11,13 @@ import java.util.Set;
 final class Payment {
   /** How long a node may hold a question, and how long it may go on answering without news. */
   private static final long HOLD = 500, LONGEST_STAY = 3000;
-  private static final long DENIAL_PAUSE = 50, LONGEST_LATE_PAUSE = 30_000;
+  private static final long BRIEF_HOLD = 50, LONGEST_LATE_PAUSE = 30_000;
+  /**
+   * A denial is believed once it has lasted this long, at one node after another. A node can lag almost a second behind an authorization
+   * before it calls itself stale. And an earlier send may be executing, which takes longer to rule out.
+   */
+  private static final long DENIAL_LASTS = 1000, DENIAL_LASTS_AFTER_A_SEND = 2000, DENIAL_PAUSE = DENIAL_LASTS / 4;
+  static final String CHAIN_ENDED = "chain_ended";
 
   final RetryPolicy retry;
   private final Nodes nodes;
@@ -28,12 +34,19 @@ final class Payment {
   private Long lastSlot;
   /** Why nothing more is sent, or null. */
   private String refusal;
-  private final Set<Integer> deniers = new HashSet<>();
+  /** When the present run of denials began, or null. */
+  private Long deniedSince;
+  /** A send may have reached a lane. */
+  private boolean mayBeIn;
+  /** The nodes that have refused the tap for good, for another reason than its card's authority. */
+  private final Set<Integer> refusers = new HashSet<>();
   private final Set<String> toldReasons = new HashSet<>();
 
   /** The one that stands, and what a node needs to tell whether it still does. */
   private Receipt receipt;
   private String cursor;
+  /** That receipt and its proof, as a node gave them. */
+  private Json proven;
 
   Payment(Nodes nodes, Tap tap, Till.Listener listener) {
     this.nodes = nodes;
@@ -45,20 +58,28 @@ final class Payment {
     retry = new RetryPolicy(loop, nodes.advisor);
   }
 
-  /** Takes another tap of the same purchase. Its stamp or its card may get in where the first was refused. */
+  /** Takes a tap of the same purchase, and sends that even if another was refused. */
   void renew(Tap again) {
     tap = again;
     refusal = null;
-    deniers.clear();
+    deniedSince = null;
+    refusers.clear();
     toldReasons.clear();
-    if (receipt == null) send();
-    else showPaid();
+    if (receipt != null) return;
+    lastSlot = null;
+    proceed();
   }
 
-  /** Sends if that is called for, and otherwise asks. */
+  /** Sends if that is called for, and otherwise asks. After the chain's end no receipt counts, since a successor may not keep it. */
   void proceed() {
-    if (receipt == null && lastSlot == null && refusal == null) send();
-    else ask(null);
+    if (nodes.ended) {
+      step++;
+      tell(TapEvent.Kind.UNDECIDED, null, CHAIN_ENDED);
+    } else if (receipt == null && lastSlot == null && refusal == null) {
+      send();
+    } else {
+      ask(null);
+    }
   }
 
   private void send() {
@@ -67,6 +88,7 @@ final class Payment {
     Json params = Json.object("payment", tap.payment(lane, Bytes.random(8), nodes.ed25519));
     newsAt = sentAt = loop.now();
     loop.call(node, "kestrel_send", params, Advisor.PATIENCE, Nodes.checked((answer, failure) -> {
+      mayBeIn |= failure == null || !failure.refused;
       if (step != mine) return;
       if (failure != null) refused(failure);
       else accepted(answer, send);
@@ -80,7 +102,7 @@ final class Payment {
 
   private void accepted(Json answer, int send) {
     nodes.noteSlowness(retry.node, answer);
-    deniers.clear();
+    deniedSince = null;
     if (!answer.get("acceptance").exists()) { // That is right only for a purchase that is settled already.
       ask(Failure.of("it gave no acceptance"));
       return;
@@ -88,17 +110,20 @@ final class Payment {
     lastSlot = answer.get("acceptance").get("last_slot").number();
     nodes.advisor.accepted(retry.node, loop.now() - sentAt);
     loop.after(sentAt + retry.hedgeAfter(true) - loop.now(), () -> {
-      if (!settled && sends == send && lastSlot != null && retry.hedge(true)) send();
+      if (!settled && !nodes.ended && sends == send && lastSlot != null && retry.hedge(true)) send();
     });
     ask(null);
   }
 
   /** No refusal settles anything, since an earlier send may have got in. */
   private void refused(Failure failure) {
-    if (failure.denial && !failure.stale && deniers.add(retry.node) && deniers.size() < Math.min(2, nodes.advisor.count)) {
-      retry.node = (retry.node + 1) % nodes.advisor.count; // One node's word is too little to give up a sale.
-      pauseThen(DENIAL_PAUSE, this::send);
-    } else if (isForGood(failure)) {
+    boolean denied = failure.denial && !failure.stale;
+    if (!denied) deniedSince = null;
+    else if (deniedSince == null) deniedSince = loop.now();
+    if (failure.reason.equals("bad_stamp")) nodes.doubtStamps();
+    if (denied && loop.now() - deniedSince < (mayBeIn ? DENIAL_LASTS_AFTER_A_SEND : DENIAL_LASTS) && nodes.lifeOf(purchase) >= 0) {
+      ask(failure); // It says nothing of the sends before it.
+    } else if (denied || isForGood(failure)) {
       refusal = failure.reason;
       ask(null);
     } else if (failure.saysLater() && retry.hedges > 0 || nodes.lifeOf(purchase) < 0) {
@@ -109,10 +134,12 @@ final class Payment {
     }
   }
 
-  /** A stale node judges by an old state, and a lane that calls a live purchase expired has a wrong clock. */
+  /** A stale node judges by an old state, and a lane that calls a live purchase expired has a wrong clock. One node's word is too little. */
   private boolean isForGood(Failure failure) {
     if (failure.reason.equals("expired")) return nodes.lifeOf(purchase) <= 1000;
-    return failure.saysNever() && !failure.stale && !failure.reason.equals("no_such_lane");
+    if (!failure.saysNever() || failure.stale || failure.reason.equals("no_such_lane") || failure.doubtsChain()) return false;
+    refusers.add(retry.node);
+    return refusers.size() >= Math.min(2, nodes.advisor.count);
   }
 
   /** The refusal is that of a send, and is dealt with unless this brings a receipt. */
@@ -120,12 +147,12 @@ final class Payment {
     int mine = ++step, node = retry.node, revokedBefore = revocations;
     long grace = staleGrace(), askedAt = loop.now();
     boolean untold = refusal != null && !toldReasons.contains(refusal);
-    long hold = untold ? DENIAL_PAUSE : grace > 0 ? Math.min(grace, HOLD) : HOLD;
+    long hold = untold || deniedSince != null && refusal == null && receipt == null ? BRIEF_HOLD : grace > 0 ? Math.min(grace, HOLD) : HOLD;
     Level wait = receipt == null ? Level.PROVISIONAL : Verdict.awaited(Level.values()[receipt.level.ordinal() + 1], receipt.reason == null);
     Json params = Json.object("id", purchase.id, "wait", wait.wireName(), "timeout_ms", hold, "proof", true, "last_slot", lastSlot,
         "cursor", cursor, "while_stale", grace > 0, "ignore_parents", true);
     callForProof(node, "kestrel_payment", params, hold + Advisor.PATIENCE, (answer, failure) -> {
-      if (settled || revocations != revokedBefore) return;
+      if (settled || nodes.ended || revocations != revokedBefore) return;
       if (failure == null && weighReceipt(node, answer, step == mine) || step != mine) return;
       if (failure != null) {
         if (refusedSend != null) lastSlot = null;
@@ -167,8 +194,8 @@ final class Payment {
     nodes.noteSlowness(node, answer);
     String newCursor = answer.get("cursor").text(null);
     boolean elsewhere = found != null && receipt != null && !Arrays.equals(found.header.hash, receipt.header.hash);
-    // An answer that merely lacks the receipt may be from a node that is behind.
-    boolean saidRevoked = awaited && (answer.get("revoked").flag() || answer.get("state").text("").equals("expired"));
+    // An answer that merely lacks the receipt may be from a node that is behind, or of another chain.
+    boolean saidRevoked = awaited && answer.get("revoked").flag();
     boolean revoked = receipt != null && receipt.level == Level.PROVISIONAL
         && (found != null && found.level != Level.PROVISIONAL ? elsewhere : saidRevoked);
     if (revoked) revoke();
@@ -178,6 +205,7 @@ final class Payment {
       retry.node = node;
       newsAt = loop.now();
       receipt = found;
+      proven = Json.object("receipt", answer.get("receipt"), "proof", answer.get("proof"));
       nodes.provenSeq = Math.max(nodes.provenSeq, found.header.seq);
       cursor = found.level == Level.PROVISIONAL ? newCursor : null;
       showPaid();
@@ -217,12 +245,15 @@ final class Payment {
   private void judge(Json answer, Failure refusedSend, boolean early) {
     String state = answer.get("state").text();
     boolean stale = answer.get("as_of").get("stale").flag();
-    if (state.equals("expired") && receipt == null) {
+    if (state.equals("expired") && (receipt == null || receipt.level == Level.PROVISIONAL)) {
       proveExpiry();
       return;
     }
     if (refusal != null) tellUndecided(refusal);
-    if (refusedSend != null) {
+    if (refusedSend != null && deniedSince != null) {
+      retry.node = (retry.node + 1) % nodes.advisor.count;
+      pauseThen(sentAt + DENIAL_PAUSE - loop.now(), this::send);
+    } else if (refusedSend != null) {
       lastSlot = null;
       fail(refusedSend);
     } else if (state.equals("dropped") || stale && staleGrace() == 0 || loop.now() - newsAt > LONGEST_STAY) {
@@ -242,12 +273,24 @@ final class Payment {
         return;
       }
       Absence.verify(nodes.network, purchase.id, answer.get("proof"));
+      if (receipt != null) revoke();
       conclude(true);
     });
   }
 
   /** Turns to the next node. One that only puts off a question says nothing against a send that was accepted. */
   private void fail(Failure failure) {
+    if (!failure.doubtsChain()) {
+      moveOn(failure);
+      return;
+    }
+    int mine = ++step; // The next node may run on unaware, so this one first gets to prove an end.
+    nodes.checkEnd(retry.node, () -> {
+      if (step == mine) moveOn(failure.reason.equals(CHAIN_ENDED) ? Failure.of("the node has not proven the chain's end") : failure);
+    });
+  }
+
+  private void moveOn(Failure failure) {
     long life = nodes.lifeOf(purchase), pause = retry.recover(failure, life);
     if (!failure.saysLater() && receipt == null) lastSlot = null;
     if (retry.hasTriedAll()) {
@@ -266,11 +309,10 @@ final class Payment {
   }
 
   private void tellUndecided(String reason) {
-    boolean news = receipt == null ? !reason.equals("expired") : reason.equals("chain_ended"); // A successor may not keep the receipt.
-    if (toldReasons.add(reason) && news) tell(TapEvent.Kind.UNDECIDED, null, reason);
+    if (toldReasons.add(reason) && !reason.equals("expired")) tell(TapEvent.Kind.UNDECIDED, null, reason);
   }
 
   private void tell(TapEvent.Kind kind, Level level, String reason) {
-    listener.on(new TapEvent(kind, tap.id(), tap, level, reason, kind == TapEvent.Kind.UNDECIDED && reason.equals(refusal)));
+    listener.on(new TapEvent(kind, tap.id(), tap, level, reason, kind == TapEvent.Kind.UNDECIDED && reason.equals(refusal), proven));
   }
 }

@@ -121,6 +121,10 @@ public final class Request {
   }
 
   boolean isMarked() {
+    return isMark(salt);
+  }
+
+  static boolean isMark(byte[] salt) {
     return hex(salt).startsWith(MARK);
   }
 
@@ -138,7 +142,10 @@ public final class Request {
   }
 
   byte[] fenceKey(byte[] payer) {
-    if (!isReusable()) return join(u8(FENCES), payer, slice(id(), 4, 20));
+    return isReusable() ? codeFenceKey(payer, payee, reference) : join(u8(FENCES), payer, slice(id(), 4, 20));
+  }
+
+  static byte[] codeFenceKey(byte[] payer, byte[] payee, String reference) {
     return join(u8(CODE_FENCES), payer, slice(Tag.CODE.hash(payee), 0, 8), slice(Tag.CODE.hash(payee, Bytes.utf8(reference)), 0, 8));
   }
 

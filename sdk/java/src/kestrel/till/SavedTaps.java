@@ -5,64 +5,54 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Map;
 
-/** Puts a till's writes to its store in order, since two taps can have one id. */
+/** Has a {@link TapMachine} for each id in the store, and lets threads take turns at them. No turn lasts through an event. */
 final class SavedTaps {
   private final TapStore store;
-  /** Those that were taken since the till was opened. */
-  private final Map<String, Tap> latest = new HashMap<>();
-  /** The expiries of those that are saved as declined. */
-  private final Map<String, Long> declined = new HashMap<>();
+  private final Map<String, TapMachine> machines = new HashMap<>();
 
   SavedTaps(TapStore store) {
     this.store = store;
   }
 
+  synchronized void keep(TapMachine machine) {
+    machines.put(machine.id, machine);
+  }
+
   synchronized void add(Tap tap) throws IOException {
-    store.save(tap.id(), tap.save(false));
-    latest.put(tap.id(), tap);
+    TapMachine machine = machines.containsKey(tap.id()) ? machines.get(tap.id()) : new TapMachine(tap.id(), store);
+    machine.add(tap);
+    keep(machine);
   }
 
-  /**
-   * Reports whether the shop may be told of a denial. It will then ask for other payment, so a restart must not send the tap again.
-   * A later tap of the same purchase is left alone.
-   */
-  synchronized boolean markDenied(Tap tap) {
-    if (latest.containsKey(tap.id()) && latest.get(tap.id()) != tap) return false;
-    try {
-      store.save(tap.id(), tap.save(true));
-      return true;
-    } catch (IOException e) {
-      return false;
+  /** Returns the tap to go on with, or null if the purchase is settled. */
+  synchronized Tap open(String id) {
+    TapMachine machine = machines.get(id);
+    return machine != null && machine.isOpen() ? machine.latest() : null;
+  }
+
+  /** Gives the listener the events that a {@link Payment}'s news calls for. */
+  void report(TapEvent news, Till.Listener listener) {
+    for (TapEvent event = null; event != news; ) {
+      if ((event = hear(news)) == null) return;
+      listener.on(event);
+      told(event);
     }
   }
 
-  synchronized void markDeclined(Tap tap) {
-    latest.remove(tap.id());
-    tap.declined = true;
-    noteDeclined(tap);
-    try {
-      store.save(tap.id(), tap.save(false));
-    } catch (IOException e) {
-      // Its last event comes again.
-    }
+  private synchronized TapEvent hear(TapEvent news) {
+    return open(news.id) == null ? null : machines.get(news.id).hear(news);
   }
 
-  synchronized void noteDeclined(Tap tap) {
-    declined.put(tap.id(), tap.expiry());
+  private synchronized void told(TapEvent event) {
+    TapMachine machine = machines.get(event.id);
+    machine.told(event);
+    if (machine.state() == TapMachine.State.GONE) machines.remove(event.id);
   }
 
   /** Takes a time that has passed. No tap can repeat an attempt that has expired. */
   synchronized void forgetDeclinesBefore(long past) {
-    for (String id : new ArrayList<>(declined.keySet())) if (declined.get(id) < past) forget(id);
-  }
-
-  synchronized void forget(String id) {
-    latest.remove(id);
-    declined.remove(id);
-    try {
-      store.delete(id);
-    } catch (IOException e) {
-      // It stays saved, so its last event comes again.
+    for (TapMachine machine : new ArrayList<>(machines.values())) {
+      if (machine.state() == TapMachine.State.DECLINED && machine.latest().expiry() < past) machines.remove(machine.id).forget();
     }
   }
 }

@@ -4,6 +4,7 @@ import static kestrel.till.Bytes.join;
 import static kestrel.till.Bytes.u8;
 
 import java.util.Arrays;
+import java.util.List;
 
 /** What a card leaves behind: its consent to one purchase. Whoever steals it can only send that same purchase. */
 public final class Tap {
@@ -28,8 +29,7 @@ public final class Tap {
   }
 
   /** Reads the form that the Go and TypeScript libraries save too. */
-  static Tap restore(byte[] text, Ed25519 ed25519) {
-    Json saved = Json.parse(Bytes.text(text));
+  static Tap restore(Json saved, Ed25519 ed25519) {
     byte[] seed = saved.get("send_seed").bytes(32);
     Tap tap = new Tap(Purchase.restore(saved.get("purchase")), saved.get("card").bytes(65), saved.get("stamp").bytes(16),
         saved.get("signature").bytes(64), seed, ed25519.publicKey(seed));
@@ -38,10 +38,30 @@ public final class Tap {
     return tap;
   }
 
-  byte[] save(boolean asDenied) {
-    Json saved = Json.object("purchase", purchase.save(), "card", card, "stamp", stamp, "signature", signature, "send_seed", sendSeed,
-        "denied", asDenied ? true : null, "declined", declined ? true : null);
-    return Bytes.utf8(saved.toString());
+  /** The arguments are a {@link TapMachine}'s, or null. */
+  Json save(List<Json> earlier, Json shown) {
+    return Json.object("purchase", purchase.save(), "card", card, "stamp", stamp, "signature", signature, "send_seed", sendSeed,
+        "denied", denied ? true : null, "declined", declined ? true : null, "earlier", earlier, "shown", shown);
+  }
+
+  Tap asDenied() {
+    Tap marked = new Tap(purchase, card, stamp, signature, sendSeed, sendKey);
+    marked.denied = true;
+    return marked;
+  }
+
+  Tap asDeclined() {
+    Tap marked = new Tap(purchase, card, stamp, signature, sendSeed, sendKey);
+    marked.declined = true;
+    return marked;
+  }
+
+  boolean hasSignatureOf(Tap other) {
+    return Arrays.equals(signature, other.signature);
+  }
+
+  boolean hasCardOf(Tap other) {
+    return Arrays.equals(card, other.card);
   }
 
   byte[] payment(int lane, byte[] nonce, Ed25519 ed25519) {

@@ -7,8 +7,6 @@ public final class TapEvent {
     PAID,
     /** The provisional payment has been taken back. Stop showing it as paid. The till goes on paying. */
     REVOKED,
-    /** The till has been opened again. A provisional payment may have been revoked meanwhile, so stop showing it as paid. If it stands, it comes again. */
-    RESUMED,
     /** Proven and final. */
     DECLINED,
     /** Proven and final: the tap was never paid, and never will be. */
@@ -25,10 +23,13 @@ public final class TapEvent {
   public final Level level;
   /** Why it is DECLINED or UNDECIDED, such as insufficient_funds or over_budget. Otherwise null. */
   public final String reason;
-  /** The till sends the tap no more. */
+  /** The nodes refuse the tap. */
   final boolean denial;
+  /** The receipt that the event is about, with its proof, or null. */
+  final Json proven;
 
-  TapEvent(Kind kind, String id, Tap tap, Level level, String reason, boolean denial) {
+  TapEvent(Kind kind, String id, Tap tap, Level level, String reason, boolean denial, Json proven) {
+    this.proven = proven;
     this.denial = denial;
     this.kind = kind;
     this.id = id;

@@ -9,7 +9,7 @@ public final class TapException extends Exception {
     CARD,
     /** Under 15 s of the request are left. */
     REQUEST_ENDING,
-    /** No current node has answered for about 30 s. */
+    /** No current node has answered for about 30 s, or the operators have ended the chain. */
     OFFLINE,
     /** The chain runs a version of the protocol before 5, or needs a newer library. */
     VERSION,

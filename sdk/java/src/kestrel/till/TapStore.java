@@ -10,5 +10,6 @@ public interface TapStore {
 
   void delete(String id) throws IOException;
 
+  /** Gives a tap that cannot be read as empty, so that the others are still finished. */
   Map<String, byte[]> load() throws IOException;
 }

@@ -3,18 +3,12 @@ package kestrel.till;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -33,19 +27,17 @@ public final class Till implements Closeable {
 
   private static final long CONNECT_TIMEOUT = 10_000, FRESH = 5000, OFFLINE = 30_000;
   /** A tap's least life outlasts a change of proposer and a quick restart. A stamp may be 10 s older than its status, of the 90 s allowed. */
-  private static final long LEAST_LIFE = 15_000, TAP_LIFE = 50_000, MOST_LIFE = 70_000, MOST_AFTER_STAMP = 80_000;
-  private static final int MOST_DECLINES = 1024, NO_FENCE = 1, WITHDRAWAL = 2;
+  private static final long LEAST_LIFE = 15_000, MOST_AFTER_STAMP = 80_000;
 
   private final ThreadLoop loop;
   private final Nodes nodes;
   private final SavedTaps saved;
+  private final Attempts attempts;
   private final Listener listener;
   private final ThreadPoolExecutor events =
       new ThreadPoolExecutor(1, 1, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<Runnable>(), ThreadLoop.DAEMONS, new ThreadPoolExecutor.DiscardPolicy());
   /** By id. Only the loop uses it. */
   private final Map<String, Payment> payments = new HashMap<>();
-  /** The latest ids that a decline has used up. */
-  private final Set<String> declined = Collections.synchronizedSet(new LinkedHashSet<String>());
 
   /** Is the other open, with HTTP and no token, and the portable Ed25519. */
   public static Till open(String chainId, List<String> urls, TapStore store, Listener listener) throws IOException {
@@ -69,7 +61,7 @@ public final class Till implements Closeable {
     Map<String, byte[]> saved = store.load();
     Till till = new Till(new ThreadLoop(trimmed, transport), trimmed.size(), Bytes.unhex(chain), store, listener, ed25519);
     till.connect();
-    for (Map.Entry<String, byte[]> tap : saved.entrySet()) till.resume(tap.getKey(), tap.getValue());
+    for (Map.Entry<String, byte[]> tap : saved.entrySet()) till.resume(tap.getKey(), tap.getValue(), store);
     return till;
   }
 
@@ -78,6 +70,8 @@ public final class Till implements Closeable {
     saved = new SavedTaps(store);
     this.listener = listener;
     nodes = new Nodes(loop, count, chain, ed25519);
+    nodes.onEnd = this::stopAtTheEnd;
+    attempts = new Attempts(nodes);
   }
 
   private void connect() throws IOException {
@@ -95,20 +89,16 @@ public final class Till implements Closeable {
     throw new IOException("no node serves the chain. In the order of their URLs: " + Arrays.toString(nodes.problems));
   }
 
-  private void resume(String id, byte[] text) {
+  private void resume(String id, byte[] text, TapStore store) {
     try {
-      Tap tap = Tap.restore(text, nodes.ed25519);
-      Check.that(tap.id().equals(id), "it is saved under another id");
-      Check.that(Arrays.equals(tap.purchase.chain, nodes.network.chain), "it is for another chain");
-      if (tap.declined) {
-        declined.add(id);
-        saved.noteDeclined(tap);
-      } else { // It cannot know what the shop was last shown: saving that would put a write before every 'paid'.
-        deliver(new TapEvent(TapEvent.Kind.RESUMED, id, tap, null, null, false));
-        pay(tap);
-      }
+      TapMachine machine = TapMachine.restore(id, store, text, nodes.ed25519);
+      Check.that(Arrays.equals(machine.latest().purchase.chain, nodes.network.chain), "it is for another chain");
+      saved.keep(machine);
+      if (machine.isOpen()) pay(machine.latest());
+      else attempts.noteDeclined(id);
     } catch (IllegalArgumentException e) {
-      deliver(new TapEvent(TapEvent.Kind.UNDECIDED, id, null, null, "the saved tap cannot be used: " + e.getMessage(), false));
+      String reason = "the saved tap cannot be used: " + e.getMessage();
+      events.execute(() -> listener.on(new TapEvent(TapEvent.Kind.UNDECIDED, id, null, null, reason, false, null)));
     }
   }
 
@@ -133,7 +123,7 @@ public final class Till implements Closeable {
     Check.that(Arrays.equals(request.chain, nodes.network.chain), "the request is for another chain");
     Nodes.Sighting sighting = sighting();
     loop.after(0, nodes::refresh); // A node that has frozen is then known by the time that the card has signed.
-    checkVersion();
+    checkVersion(sighting);
     long left = request.expiry * 1000 - sighting.chainMillis();
     if (left < LEAST_LIFE) throw new TapException(Reason.REQUEST_ENDING, "the request expires too soon for a card", null);
     CardReader reader;
@@ -142,7 +132,7 @@ public final class Till implements Closeable {
     } catch (IOException | IllegalArgumentException e) {
       throw new TapException(Reason.CARD, "the card has not signed", e);
     }
-    Purchase purchase = attempt(request, reader.account, sighting.chainMillis());
+    Purchase purchase = attempts.next(request, reader.account, sighting.chainMillis());
     if (purchase.expiry * 1000 - sighting.slotMillis > MOST_AFTER_STAMP) throw new TapException(Reason.OFFLINE, "the till is offline", null);
     Tap tap;
     try {
@@ -164,6 +154,7 @@ public final class Till implements Closeable {
     if (events.isShutdown()) throw new IllegalStateException("the till is closed");
     long began = loop.now();
     for (long askAt = began; ; nap()) {
+      if (nodes.ended) throw new TapException(Reason.OFFLINE, "the operators have ended the chain", null);
       Nodes.Sighting latest = nodes.sighting;
       long age = latest == null ? Long.MAX_VALUE : latest.age(), waited = loop.now() - began;
       if (age < FRESH || age < OFFLINE && waited > Advisor.PATIENCE) return latest;
@@ -174,12 +165,14 @@ public final class Till implements Closeable {
     }
   }
 
-  /** A till that has just connected may still be verifying the switch to version 5. */
-  private void checkVersion() throws TapException {
+  /** The switch to version 5 may be later than the sighting, or the till may still be verifying it. */
+  private void checkVersion(Nodes.Sighting old) throws TapException {
     if (nodes.network.isOutdated() || nodes.refusedAsOld) throw new TapException(Reason.VERSION, "the chain needs a newer library", null);
     for (long began = loop.now(); nodes.network.latest().protocol < Network.PROTOCOL; nap()) {
-      if (nodes.claimedEpoch <= nodes.network.latest().epoch || loop.now() - began > CONNECT_TIMEOUT) {
-        throw new TapException(Reason.VERSION, "the chain runs version " + nodes.network.latest().protocol + " of the protocol, which takes no cards", null);
+      boolean asked = nodes.sighting != old || loop.now() - began > Advisor.PATIENCE;
+      Committee latest = nodes.network.latest();
+      if (latest.protocol < Network.PROTOCOL && (asked && nodes.claimedEpoch <= latest.epoch || loop.now() - began > CONNECT_TIMEOUT)) {
+        throw new TapException(Reason.VERSION, "the chain runs version " + latest.protocol + " of the protocol, which takes no cards", null);
       }
     }
   }
@@ -193,44 +186,7 @@ public final class Till implements Closeable {
     }
   }
 
-  /** Returns the account's next attempt. At a brief request that is the same purchase until it has been declined. */
-  private Purchase attempt(Request request, byte[] payer, long now) {
-    long expiry = Math.min(Math.max((now + TAP_LIFE) / 1000, request.since), request.expiry), fence = 0;
-    byte[] salt = Bytes.random(8);
-    salt[0] |= (byte) 0x80; // So it marks neither a refund nor a request.
-    for (long retry = 0; ; retry++) {
-      if (fence == 0 && request.isMarked() && (retry > 0 || !request.hasOneFirstAttempt())) fence = readFence(request.fenceKey(payer));
-      long number = request.since == 0 ? retry : Math.max(Bytes.number(Bytes.random(4)), 1);
-      Purchase purchase = request.attempt(payer, BigInteger.ZERO, number, fence, expiry, salt);
-      Check.that(purchase.expiry * 1000 - now <= MOST_LIFE, "the request can be paid only in its last minute");
-      if (!request.isMarked() || !declined.contains(Bytes.hex(purchase.id))) return purchase;
-    }
-  }
-
-  /** A node's word will do, and so will its silence, since a wrong fence only gets the tap declined as overtaken. */
-  private long readFence(byte[] key) {
-    BlockingQueue<Long> fence = new ArrayBlockingQueue<>(1);
-    Json params = Json.object("keys", Collections.singletonList(new Json(Bytes.hex(key))), "level", Level.PROVISIONAL.wireName(),
-        "not_before", nodes.provenSeq);
-    Loop.Reply reply = Nodes.checked((answer, failure) -> {
-      if (failure != null && !failure.saysNever()) return;
-      List<Json> records = failure == null ? answer.get("records").list() : Collections.<Json>emptyList();
-      fence.offer(records.isEmpty() ? NO_FENCE : Bytes.number(records.get(0).get("value").bytes(4)));
-    });
-    loop.after(0, () -> {
-      int first = nodes.advisor.best(-1), second = nodes.advisor.best(first);
-      loop.call(first, "kestrel_records", params, Advisor.PATIENCE, reply);
-      if (second != first) loop.call(second, "kestrel_records", params, Advisor.PATIENCE, reply); // The card is waiting.
-    });
-    try {
-      Long found = fence.poll(Advisor.PATIENCE, TimeUnit.MILLISECONDS);
-      return found == null || found <= WITHDRAWAL ? NO_FENCE : found;
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      return NO_FENCE;
-    }
-  }
-
+  /** Has the purchase's Payment go on with the tap that is now the one to send. */
   private void pay(Tap tap) {
     loop.after(0, () -> {
       Payment payment = payments.get(tap.id());
@@ -244,21 +200,21 @@ public final class Till implements Closeable {
     });
   }
 
-  private void note(TapEvent event) {
-    if (event.isSettled()) payments.remove(event.id);
-    if (event.kind == TapEvent.Kind.DECLINED && declined.add(event.id) && declined.size() > MOST_DECLINES) declined.remove(declined.iterator().next());
-    deliver(event);
+  private void note(TapEvent news) {
+    if (news.isSettled()) payments.remove(news.id);
+    if (news.kind == TapEvent.Kind.DECLINED) {
+      attempts.noteDeclined(news.tap.purchase, news.reason, Network.headers(news.proven.get("proof")).get(0).slot);
+    }
+    events.execute(() -> {
+      saved.report(news, listener);
+      Tap next = saved.open(news.id);
+      if (next != null && (news.isSettled() || news.denial && !next.denied)) pay(next);
+      if (news.isSettled()) saved.forgetDeclinesBefore(news.tap.expiry() - Attempts.MOST_LIFE / 1000);
+    });
   }
 
-  private void deliver(TapEvent event) {
-    events.execute(() -> {
-      if (event.denial && !saved.markDenied(event.tap)) return;
-      listener.on(event);
-      if (!event.isSettled()) return;
-      if (event.kind == TapEvent.Kind.DECLINED && !event.reason.equals("already_paid")) saved.markDeclined(event.tap);
-      else saved.forget(event.id);
-      saved.forgetDeclinesBefore(event.tap.expiry() - MOST_LIFE / 1000);
-    });
+  private void stopAtTheEnd() {
+    for (Payment payment : payments.values()) payment.proceed();
   }
 
   /** Stops, and returns once the last event has. So the listener must not call it. Taps that are not settled stay saved. */

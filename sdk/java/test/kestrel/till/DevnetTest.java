@@ -92,7 +92,7 @@ final class DevnetTest {
     same(settle(till.take(net.card(), lasting)), "DECLINED already_paid");
     till.close();
     for (Map.Entry<String, byte[]> left : store.load().entrySet()) {
-      holds(Tap.restore(left.getValue(), Ed25519.PORTABLE).declined, "only declined taps stay");
+      holds(Tap.restore(Json.parse(Bytes.text(left.getValue())), Ed25519.PORTABLE).declined, "only declined taps stay");
       store.delete(left.getKey()); // The till would take two minutes.
     }
     till = open(new HttpTransport(null));
@@ -105,6 +105,9 @@ final class DevnetTest {
     fails(TapException.Reason.CARD, command -> {
       if (command[0] != 0) throw new IOException("the card has left");
       return card.transmit(command);
+    }, request(1));
+    fails(TapException.Reason.CARD, command -> {
+      throw new SecurityException("the tag is out of date");
     }, request(1));
   }
 
@@ -128,7 +131,6 @@ final class DevnetTest {
     same(store.load().keySet(), Set.of(tap.id()));
     byte[] saved = store.load().get(tap.id());
     till = open(new HttpTransport(null));
-    same(Devnet.next(events).toString(), "RESUMED");
     same(settle(tap), "PAID FINAL");
     till.close();
     store.save(tap.id(), saved);
@@ -138,15 +140,19 @@ final class DevnetTest {
     CardReader reader = new CardReader(net.card());
     Purchase late = request.attempt(reader.account, BigInteger.ZERO, 1, 0, request.since, null);
     Tap dead = reader.sign(late, new byte[16], new byte[32], Ed25519.PORTABLE);
-    store.save(dead.id(), dead.save(false));
+    store.save(dead.id(), Bytes.utf8(dead.save(null, null).toString()));
     String damaged = "0x" + "00".repeat(32);
     store.save(damaged, Bytes.utf8("{"));
     till = open(new HttpTransport(null));
     TapEvent unreadable = Devnet.next(events);
-    if (unreadable.kind == TapEvent.Kind.RESUMED) unreadable = Devnet.next(events);
+    boolean expiredFirst = unreadable.id.equals(dead.id());
+    if (expiredFirst) {
+      same(unreadable.toString(), "EXPIRED");
+      unreadable = Devnet.next(events);
+    }
     holds(unreadable.id.equals(damaged) && unreadable.kind == TapEvent.Kind.UNDECIDED && store.load().containsKey(damaged), unreadable);
     store.delete(damaged);
-    same(settle(dead), "EXPIRED");
+    if (!expiredFirst) same(settle(dead), "EXPIRED");
   }
 
   private void neverSendsADeniedTapAgain() throws Exception {
@@ -154,7 +160,7 @@ final class DevnetTest {
     same(Devnet.next(events).toString(), "UNDECIDED over_payment_limit");
     till.close();
     FakeChain later = new FakeChain(3);
-    later.buy(Tap.restore(store.load().get(tap.id()), Ed25519.PORTABLE), true);
+    later.buy(Tap.restore(Json.parse(Bytes.text(store.load().get(tap.id()))), Ed25519.PORTABLE), true);
     later.run(5000);
     holds(later.sends.isEmpty() && !later.open.isEmpty(), "it must only ask");
     store.delete(tap.id()); // Its expiry would take a minute.

@@ -61,12 +61,13 @@ final class FakeChain implements Loop {
     nodes.sighting = nodes.new Sighting(Json.object("slot", 2 * (tap.expiry() - 10), "locked", Tests.V5.get("cards").get("locked")));
     Payment payment = new Payment(nodes, tap, event -> events.add(event.toString()));
     if (!hedging) payment.retry.hedgesLeft = 0;
+    nodes.onEnd = payment::proceed;
     payment.proceed();
     return payment;
   }
 
   static Tap tap(int index) {
-    return Tap.restore(Bytes.utf8(Tests.V5.get("cards").get("taps").list().get(index).get("saved").toString()), Ed25519.PORTABLE);
+    return Tap.restore(Tests.V5.get("cards").get("taps").list().get(index).get("saved"), Ed25519.PORTABLE);
   }
 
   @Override

@@ -77,8 +77,10 @@ final class FuzzTest {
   }
 
   static void testSavedTaps() {
-    fuzz(TAP.get("saved"), 500, text -> {
-      Tap tap = Tap.restore(Bytes.utf8(text), Ed25519.PORTABLE);
+    Tap signed = Tap.restore(TAP.get("saved"), Ed25519.PORTABLE);
+    Json shown = Json.object("proof", Json.object("headers", List.of(Json.object("hash", new byte[32]))));
+    fuzz(signed.save(List.of(TAP.get("saved")), shown), 500, text -> {
+      Tap tap = TapMachine.restore(signed.id(), null, Bytes.utf8(text), Ed25519.PORTABLE).latest();
       same(tap.payment(2, Bytes.u64(7), Ed25519.PORTABLE), TAP.get("payment").get("encoded"));
     });
   }
@@ -86,8 +88,9 @@ final class FuzzTest {
   static void testCardResponses() {
     Json cards = V5.get("cards");
     fuzz(cards.get("select").get("response").text() + " " + TAP.get("sign").list().get(0).get("response").text(), 300, text -> {
+      byte[] selected = Bytes.unhex(text.replaceAll(" .*", "")), signed = Bytes.unhex(text.replaceAll(".* ", ""));
       try {
-        CardReader reader = new CardReader(command -> Bytes.unhex(command[0] == 0 ? text.replaceAll(" .*", "") : text.replaceAll(".* ", "")));
+        CardReader reader = new CardReader(command -> command[0] == 0 ? selected : signed);
         Purchase purchase = Request.parse(TAP.get("request").text()).attempt(reader.account, BigInteger.ZERO, 0, 0, 0, null);
         Tap tap = reader.sign(purchase, cards.get("stamp").bytes(), cards.get("send_key").get("seed").bytes(), Ed25519.PORTABLE);
         same(tap.payment(2, Bytes.u64(7), Ed25519.PORTABLE), TAP.get("payment").get("encoded"));

@@ -3,7 +3,6 @@ package kestrel.till;
 import static kestrel.till.Tests.holds;
 import static kestrel.till.Tests.same;
 
-import java.io.File;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -94,36 +93,63 @@ final class PaymentTest {
     t.accept().answer("state", "expired").refuse("not_found").told().accept().prove(PAID, 1, Level.FINAL).told("PAID FINAL");
   }
 
-  static void testADenialTakesTwoNodesAndDecidesNothing() {
-    PaymentTest t = new PaymentTest().refuse("over_budget").told().refuse("over_budget").answer("state", "pending").told("UNDECIDED over_budget");
+  private PaymentTest deny(int times) {
+    for (int i = 0; i < times; i++) {
+      if (i > 0) answer("state", "pending").chain.run(200);
+      same(chain.latest().method, "kestrel_send");
+      refuse("over_budget");
+    }
+    return this;
+  }
+
+  static void testADenialMustLastASecondAndDecidesNothing() {
+    PaymentTest t = new PaymentTest().deny(5).told().answer("state", "pending").told("UNDECIDED over_budget");
     t.chain.run(25);
     t.prove(PAID, 1, Level.FINAL).told("UNDECIDED over_budget", "PAID FINAL");
-    same(t.chain.sends.size(), 2);
+    same(t.chain.sends.stream().map(send -> send.node).toList(), List.of(0, 1, 2, 0, 1));
+  }
+
+  static void testACardThatTheNodesLearnOfLateIsPaid() {
+    PaymentTest t = new PaymentTest().deny(4).answer("state", "pending");
+    t.chain.run(200);
+    t.accept().prove(PAID, 1, Level.FINAL).told("PAID FINAL");
   }
 
   /** A node that is not current accepts what it would deny. */
-  static void testADenialComesAfterAnAcceptedSendIsDropped() {
-    PaymentTest t = new PaymentTest().refuse("over_budget").accept().answer("state", "dropped");
+  static void testADenialTakesTwoSecondsAfterAnAcceptedSend() {
+    PaymentTest t = new PaymentTest().accept().answer("state", "dropped");
     t.chain.run(25);
-    t.refuse("over_budget").told().refuse("over_budget").answer("state", "pending").told("UNDECIDED over_budget");
+    t.deny(9).told().answer("state", "pending").told("UNDECIDED over_budget");
   }
 
-  static void testASecondTapLiftsARefusal() {
-    PaymentTest t = new PaymentTest().refuse("bad_stamp").answer("state", "pending").told("UNDECIDED bad_stamp");
+  static void testARefusalTakesTwoNodesAndASecondTapLiftsIt() {
+    new PaymentTest().refuse("malformed").accept().prove(PAID, 1, Level.FINAL).told("PAID FINAL");
+    PaymentTest t = new PaymentTest().refuse("malformed").refuse("malformed").answer("state", "pending").told("UNDECIDED malformed");
     t.payment.renew(t.tap);
-    t.accept().prove(PAID, 1, Level.FINAL).told("UNDECIDED bad_stamp", "PAID FINAL");
+    t.accept().prove(PAID, 1, Level.FINAL).told("UNDECIDED malformed", "PAID FINAL");
   }
 
-  static void testADenialIsMarkedOnlyOnTheLatestTap() throws Exception {
-    TapFolder store = new TapFolder(new File(System.getProperty("work"), "marks"));
-    SavedTaps saved = new SavedTaps(store);
-    Tap first = FakeChain.tap(0), second = FakeChain.tap(0);
-    holds(!saved.markDenied(first), "a denial was told although the store has failed"); // The folder is not there yet.
-    store.load();
-    saved.add(first);
-    holds(saved.markDenied(first) && Tap.restore(store.load().get(first.id()), Ed25519.PORTABLE).denied, "no mark");
-    saved.add(second);
-    holds(!saved.markDenied(first) && !Tap.restore(store.load().get(first.id()), Ed25519.PORTABLE).denied, "the second tap is marked");
+  static void testAfterABadStampTheNextIsOfAFinalBlock() {
+    PaymentTest t = new PaymentTest();
+    Json anchor = FakeChain.proof(t.tap, PAID, 7, Level.FINAL), header = anchor.get("headers").list().get(0);
+    t.chain.serve = () -> new ArrayList<>(t.chain.open).forEach(call -> {
+      if (call.method.equals("kestrel_status")) call.answer("slot", header.get("slot"), "locked", Json.object("seq", 9L, "hash", new byte[32]));
+      if (call.method.equals("kestrel_block")) call.answer("anchor", anchor);
+    });
+    t.refuse("bad_stamp");
+    same(t.chain.nodes.sighting.stamp, Bytes.hex(Bytes.join(Bytes.u64(7), Bytes.slice(header.get("hash").hash(), 0, 8))));
+  }
+
+  static void testADeclineAtAPrintedCodeGivesItsFence() {
+    Purchase first = FakeChain.tap(0).purchase;
+    Purchase use = new Purchase(first.chain, first.payer, first.payee, first.amount, "code", first.expiry, new byte[8], Bytes.unhex("0x010800000001"));
+    byte[] key = Request.codeFenceKey(use.payer, use.payee, "code");
+    Attempts attempts = new Attempts(null);
+    attempts.noteDeclined(use, "overtaken", 20);
+    same(attempts.ownFence(key, 10_000), 1L);
+    attempts.noteDeclined(use, "insufficient_funds", 20);
+    same(attempts.ownFence(key, 99_999), Bytes.number(Bytes.slice(use.id, 4, 8)));
+    same(attempts.ownFence(key, 100_000), 1L);
   }
 
   static void testOnlyANodeThatAnswersNothingIsLeftEarly() {
@@ -178,9 +204,55 @@ final class PaymentTest {
     same(t.chain.sends.size(), 1);
   }
 
-  static void testTheEndOfTheChainPutsAReceiptInDoubt() {
-    PaymentTest t = new PaymentTest().accept().prove(PAID, 1, Level.LOCKED).refuse("chain_ended").refuse("chain_ended").told("PAID LOCKED");
-    t.refuse("chain_ended").told("PAID LOCKED", "UNDECIDED chain_ended");
+  private static final Json SUCCESSOR = Tests.VECTORS.get("successor").get("genesis"), END = SUCCESSOR.get("parent").get("end");
+
+  static void testOneNodesProofOfTheEndPutsAReceiptInDoubt() {
+    PaymentTest t = new PaymentTest().accept().prove(PAID, 1, Level.LOCKED).refuse("chain_ended").answer("end", END);
+    t.chain.run(5000);
+    holds(t.chain.events.get(1).equals("UNDECIDED chain_ended") && t.chain.open.isEmpty(), t.chain.events);
+  }
+
+  static void testAnUnprovenEndStopsNothing() {
+    String raw = END.get("act").get("raw").text();
+    for (Json end : List.of(Json.object(), Json.object("act", Json.object("raw", raw.replace("8509470d", "8509470e"))), Json.object("act", SUCCESSOR.get("parent").get("act")))) {
+      PaymentTest t = new PaymentTest().refuse("chain_ended").answer("end", end).answer("genesis", Tests.VECTORS.get("genesis").get("genesis"));
+      t.accept().prove(PAID, 1, Level.FINAL).told("PAID FINAL");
+    }
+  }
+
+  /** Each of the two nodes serves a genesis, and is current. */
+  private static FakeChain connect(Json... served) {
+    FakeChain chain = new FakeChain(2);
+    chain.nodes.network = null;
+    chain.serve = () -> new ArrayList<>(chain.open).forEach(call -> {
+      if (call.method.equals("kestrel_network")) call.answer("genesis", served[call.node]);
+      else call.answer("slot", 1L + call.node, "locked", Tests.V5.get("cards").get("locked"));
+    });
+    chain.nodes.connect(() -> {});
+    chain.run(5000);
+    return chain;
+  }
+
+  static void testANodeOfAnotherChainGivesNoStamp() {
+    Json ours = Tests.VECTORS.get("genesis").get("genesis");
+    FakeChain chain = connect(Json.parse(ours.toString().replace("\"vectors\"", "\"other\"")), ours);
+    same(chain.nodes.sighting.slotMillis, 1000L);
+    same(chain.nodes.advisor.best(-1), 1);
+    new PaymentTest().refuse("wrong_chain").answer().answer("genesis", ours).accept().prove(PAID, 1, Level.FINAL).told("PAID FINAL");
+  }
+
+  static void testASuccessorAtTheOldUrlShowsTheEnd() {
+    Json ours = Tests.VECTORS.get("genesis").get("genesis");
+    Json[] served = {ours, ours};
+    FakeChain chain = connect(served);
+    holds(!chain.nodes.ended, "too soon");
+    served[1] = SUCCESSOR;
+    chain.run(15_000);
+    holds(chain.nodes.ended, "it has not heard");
+  }
+
+  static void testAnUnprovenExpiryRevokesNothing() {
+    new PaymentTest().accept().prove(PAID, 1, Level.PROVISIONAL).answer("state", "expired").told("PAID PROVISIONAL");
   }
 
   static void testItTakesMostNodesToCallTheLibraryTooOld() {

@@ -137,10 +137,10 @@ final class VectorsTest {
       Purchase purchase = Request.parse(c.get("request").text()).attempt(reader.account, BigInteger.ZERO, 0, 0, 0, null);
       Tap tap = reader.sign(purchase, cards.get("stamp").bytes(), cards.get("send_key").get("seed").bytes(), ED);
       Json payment = c.get("payment");
-      for (Tap each : List.of(tap, Tap.restore(Bytes.utf8(c.get("saved").toString()), ED), Tap.restore(tap.save(false), ED))) {
+      for (Tap each : List.of(tap, Tap.restore(c.get("saved"), ED), Tap.restore(Json.parse(tap.save(null, null).toString()), ED))) {
         same(each.payment((int) payment.get("lane").number(), Bytes.u64(payment.get("nonce").number()), ED), payment.get("encoded"));
       }
-      Json saved = Json.parse(Bytes.text(tap.save(false)));
+      Json saved = Json.parse(tap.save(null, null).toString());
       for (String member : List.of("purchase", "card", "stamp", "signature", "send_seed")) same(saved.get(member).toString(), c.get("saved").get(member).toString());
     }
   }
