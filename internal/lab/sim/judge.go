@@ -177,10 +177,10 @@ func (p *process) checkStep(view consensus.View) {
 		w.fail("%s passes its lock on %v off as current", p.name, p.locked)
 	}
 	if view.Counts.Revoked > before.Counts.Revoked && !w.mayRevoke() && p.owed.Seq == 0 {
-		w.miss(NeedlessRevocation, "%s, which never failed, revoked a partial block", p.name)
+		w.missAt(p.index, NeedlessRevocation, 1, "%s, which never failed, revoked a partial block", p.name)
 	}
 	if view.Counts.Failovers > before.Counts.Failovers && w.now > warmUp && !w.mayFailOver() {
-		w.miss(NeedlessTakeover, "%s takes over from a healthy proposer", p.name)
+		w.missBy(w.causeOfTakeover(p), NeedlessTakeover, 1, "%s takes over from a healthy proposer", p.name)
 	}
 	w.chainClock.check(p)
 	p.noteMoments(before, wasLocked)

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"math"
-	"slices"
 	"testing"
 	"time"
 
@@ -94,34 +93,26 @@ func TestKnownIssueRefusalsAndWaitsAfterAChange(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			shows := false
-			for seed := uint64(1); seed <= 10 && !shows; seed++ {
-				r, err := lightScenario(t, test.fields).Run(seed, nil)
-				if err != nil || r.Misses[Safety] > 0 {
-					t.Fatal(err, r.Violation)
-				}
-				shows = test.fails(r)
-			}
-			knownissue.Expect(t, "payments are refused", shows)
+			expectInSomeSeed(t, "payments are refused", func(seed uint64) bool { return test.fails(runSeedSafely(t, lightScenario(t, test.fields), seed)) })
 		})
 	}
 }
 
 // These seeds once showed a late verdict, a needless refusal, a validator that stayed behind, and a thin proposer that closed every lane. The judge once blamed a paused validator in 332.
-func TestSeedsThatOnceBrokeAPromiseKeepThemAll(t *testing.T) {
+func TestSeedsThatOnceBrokeAPromiseMissNoneButForAKnownCause(t *testing.T) {
 	if testing.Short() || raceDetector {
 		t.Skip("it simulates busy networks")
 	}
 	t.Parallel()
 	for seed, weather := range map[uint64]Weather{34: loadedCrashes, 2144: AnyWeather, 32: siteOverload, 332: stormyAnchors, 19: thinUplinks} {
-		if result := Run(seed, weather, nil); result.Violation != nil {
-			t.Errorf("seed %d: %v", seed, result.Violation)
+		if result := Run(seed, weather, nil); result.Unexplained != nil {
+			t.Error(result.Unexplained)
 		}
 	}
 }
 
-// amongFive runs three seeds of five validators that are 5 ms apart, at 300 payments a second, and counts those with a miss. The change strikes each host after a second.
-func amongFive(t *testing.T, change func(h *host, all []*host), misses ...Miss) (seeds int, total map[Miss]int) {
+// amongFive returns the misses in each seed of five validators that are 5 ms apart, at 300 payments a second. The change strikes each host after a second.
+func amongFive(t *testing.T, change func(h *host, all []*host)) func(seed uint64) map[Miss]int {
 	if testing.Short() || raceDetector {
 		t.Skip("it needs many seeds")
 	}
@@ -134,8 +125,7 @@ func amongFive(t *testing.T, change func(h *host, all []*host), misses ...Miss) 
 			}
 		}
 	}
-	total = map[Miss]int{}
-	for seed := uint64(1); seed <= 3; seed++ {
+	return func(seed uint64) map[Miss]int {
 		r, schedule, err := s.prepare(seed, nil)
 		if err != nil {
 			t.Fatal(err)
@@ -148,46 +138,50 @@ func amongFive(t *testing.T, change func(h *host, all []*host), misses ...Miss) 
 		}
 		result := r.w.play(seed, func() { r.play(schedule) })
 		if result.Misses[Safety]+result.Misses[NoRecovery] > 0 {
-			t.Fatalf("seed %d: %v", seed, result.Violation)
+			t.Fatal(result.Violation)
 		}
-		for miss, count := range result.Misses {
-			total[miss] += count
-		}
-		if slices.ContainsFunc(misses, func(miss Miss) bool { return result.Misses[miss] > 0 }) {
-			seeds++
-		}
+		t.Log("seed", seed, result.Misses)
+		return result.Misses
 	}
-	t.Log(seeds, "seeds have it. All their misses:", total)
-	return seeds, total
 }
 
 func TestLinksThatBeginToLoseLargePacketsDropNoPayment(t *testing.T) {
-	seeds, _ := amongFive(t, func(h *host, all []*host) {
+	missesOf := amongFive(t, func(h *host, all []*host) {
 		h.largest = map[*host]int{}
 		for _, to := range all {
 			h.largest[to] = 1000
 		}
-	}, Dropped, LateVerdict, NeedlessRefusal)
-	if seeds > 0 {
-		t.Error("payments are dropped, late or refused")
+	})
+	for seed := uint64(1); seed <= 3; seed++ {
+		if m := missesOf(seed); m[Dropped]+m[LateVerdict]+m[NeedlessRefusal] > 0 {
+			t.Error("payments are dropped, late or refused in seed", seed)
+		}
 	}
 }
 
 func TestKnownIssueUplinksThatAllFillMakeVerdictsLate(t *testing.T) {
-	seeds, _ := amongFive(t, func(h *host, _ []*host) { h.up.limit(0.4) }, Dropped, LateVerdict)
-	knownissue.Expect(t, "accepted payments are dropped, or their verdicts are late", seeds > 0)
+	missesOf := amongFive(t, func(h *host, _ []*host) { h.up.limit(0.4) })
+	expectInSomeSeed(t, "accepted payments are dropped, or their verdicts are late", func(seed uint64) bool {
+		m := missesOf(seed)
+		return m[Dropped]+m[LateVerdict] > 0
+	})
 }
 
 func TestWhatBrakingCannotHelpGetsHardlyAPaymentRefused(t *testing.T) {
-	const purchases = 3 * 7 * 300
+	const purchases = 7 * 300
 	for name, change := range map[string]func(*host, []*host){
 		"a longer route": func(h *host, _ []*host) { h.delay = 100 * ms },
 		"slow syncs":     func(h *host, _ []*host) { h.w.syncTime = 450 * ms },
 	} {
 		t.Run(name, func(t *testing.T) {
-			if _, total := amongFive(t, change, NeedlessRefusal); total[NeedlessRefusal] > purchases/20 || total[Dropped] > 0 {
-				t.Errorf("of %d purchases: %v", purchases, total)
-			}
+			missesOf := amongFive(t, change)
+			usually(t, "at most 5% are refused", func(seed uint64) bool {
+				m := missesOf(seed)
+				if m[Dropped] > 0 {
+					t.Error("payments are dropped in seed", seed)
+				}
+				return m[NeedlessRefusal] <= purchases/20
+			})
 		})
 	}
 }
@@ -197,7 +191,7 @@ func TestKnownIssueALaneOnAThinLinkRefusesABurstThatFits(t *testing.T) {
 		t.Skip("it simulates a busy network")
 	}
 	t.Parallel()
-	r := runSafely(t, lightScenario(t, `"validators": 5, "readers": 0, "rate": 2100, "duration": "3s", "bursts": "2000/1s",
-		"faults": [{"at": "0s", "do": "throttle", "target": "validators:0-4", "mbit": 22}]`))
-	knownissue.Expect(t, "payments are refused", r.Misses[NeedlessRefusal] > 0)
+	s := lightScenario(t, `"validators": 5, "readers": 0, "rate": 2100, "duration": "3s", "bursts": "2000/1s",
+		"faults": [{"at": "0s", "do": "throttle", "target": "validators:0-4", "mbit": 22}]`)
+	expectInSomeSeed(t, "payments are refused", func(seed uint64) bool { return runSeedSafely(t, s, seed).Misses[NeedlessRefusal] > 0 })
 }

@@ -4,7 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"runtime/debug"
+	"slices"
 	"strings"
+
+	"kestrel/chain"
 )
 
 // A Miss is a kind of broken promise. Most kinds let a run go on, so that one cannot hide another.
@@ -48,7 +51,11 @@ type findings struct {
 	misses map[Miss]int
 	// firstMisses describes the first miss of each kind, in order of time.
 	firstMisses []string
-	figures     map[Figure]float64
+	// unexplained has the same for the misses without a known cause, whose kinds are in unexplainedKinds. explained counts the others.
+	unexplained      []string
+	unexplainedKinds []Miss
+	explained        map[Cause]int
+	figures          map[Figure]float64
 }
 
 // A violation ends a run, as a panic.
@@ -62,16 +69,29 @@ func (w *world) miss(kind Miss, format string, args ...any) { w.missMany(kind, 1
 
 // missMany reports a promise that was broken for several payments at once.
 func (w *world) missMany(kind Miss, count int, format string, args ...any) {
+	w.missBy("", kind, count, format, args...)
+}
+
+// missAt is missMany for a promise that one validator has broken, perhaps for a known cause.
+func (w *world) missAt(v chain.Validator, kind Miss, count int, format string, args ...any) {
+	w.missBy(w.causeAt(v, kind), kind, count, format, args...)
+}
+
+func (w *world) missBy(cause Cause, kind Miss, count int, format string, args ...any) {
 	f := &w.findings
 	if f.misses == nil {
-		f.misses = map[Miss]int{}
+		f.misses, f.explained = map[Miss]int{}, map[Cause]int{}
 	}
+	describe := func() string { return fmt.Sprintf("at %v: ", w.now.Round(ms)) + fmt.Sprintf(format, args...) }
 	if f.misses[kind] == 0 {
-		what := fmt.Sprintf(format, args...)
-		w.say("MISS: %s: %s", kind, what)
-		f.firstMisses = append(f.firstMisses, fmt.Sprintf("at %v: %s", w.now.Round(ms), what))
+		w.say("MISS: %s: %s", kind, fmt.Sprintf(format, args...))
+		f.firstMisses = append(f.firstMisses, describe())
 	}
-	f.misses[kind] += max(count, 1)
+	if f.misses[kind] += max(count, 1); cause != "" {
+		f.explained[cause] += max(count, 1)
+	} else if !slices.Contains(f.unexplainedKinds, kind) {
+		f.unexplainedKinds, f.unexplained = append(f.unexplainedKinds, kind), append(f.unexplained, describe())
+	}
 }
 
 // measure sets a figure of the run's result.
@@ -93,12 +113,16 @@ func (w *world) play(seed uint64, run func()) (result Result) {
 			w.miss(Safety, "a node panicked: %v", cause)
 			w.say("%s", debug.Stack())
 		}
-		var broken []error
-		for _, first := range w.findings.firstMisses {
-			broken = append(broken, fmt.Errorf("seed %d %s", seed, first))
+		join := func(misses []string) error {
+			var broken []error
+			for _, first := range misses {
+				broken = append(broken, fmt.Errorf("seed %d %s", seed, first))
+			}
+			return errors.Join(broken...)
 		}
 		result = Result{
-			Seed: seed, Violation: errors.Join(broken...), Misses: w.findings.misses, Figures: w.findings.figures,
+			Seed: seed, Violation: join(w.findings.firstMisses), Unexplained: join(w.findings.unexplained), Explained: w.findings.explained,
+			Misses: w.findings.misses, Figures: w.findings.figures,
 			Reached: w.reached, Simulated: w.now, Recovery: w.calm.recovery, Trace: w.trace,
 		}
 	}()

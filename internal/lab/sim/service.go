@@ -165,9 +165,9 @@ func (s *service) answered(owner *process, who customer, refusal *api.Error) {
 			t.thinCutOff++
 		}
 	case !faulty && !s.overloaded():
-		w.miss(NeedlessRefusal, "%s refuses within capacity, in phase %q: %v", owner.name, w.scenario.phases[w.scenario.phaseAt(w.now)].name, refusal)
+		w.missAt(owner.index, NeedlessRefusal, 1, "%s refuses within capacity, in phase %q: %v", owner.name, w.scenario.phases[w.scenario.phaseAt(w.now)].name, refusal)
 	case refusal.Code != api.CodeOverloaded:
-		w.miss(WrongCode, "%s refuses without a fault: %v", owner.name, refusal)
+		w.missAt(owner.index, WrongCode, 1, "%s refuses without a fault: %v", owner.name, refusal)
 	}
 }
 

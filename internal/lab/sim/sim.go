@@ -91,6 +91,9 @@ type Result struct {
 	Seed uint64
 	// Violation has a line for the first miss of each kind, in order of time. A test fails unless it is nil.
 	Violation error
+	// Unexplained is the same for the misses that have no known cause, and Explained counts the others.
+	Unexplained error
+	Explained   map[Cause]int
 	// Misses counts the broken promises of each kind, in payments where the promise is about payments.
 	Misses  map[Miss]int
 	Figures map[Figure]float64

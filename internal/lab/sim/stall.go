@@ -22,7 +22,9 @@ func (s *server) stall(in *injection) {
 			return
 		}
 		if s.pausedUntil = max(s.pausedUntil, w.now+stopped); s.validator != nil && s.validator.process != nil {
-			s.validator.process.pause(stopped)
+			if s.validator.process.pause(stopped); stopped >= longStop {
+				s.validator.longStopCountsUntil = w.now + stopped + afterStop
+			}
 		}
 		w.after(stopped, func() { s.stall(in) })
 	})

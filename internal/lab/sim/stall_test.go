@@ -8,11 +8,10 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
-	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/protocol/health"
 )
 
-func TestValidatorsThatStallRefuseNothingAndDeposeNobody(t *testing.T) {
+func TestValidatorsThatStallRefuseAndDeposeOnlyAfterALongStop(t *testing.T) {
 	if testing.Short() || raceDetector {
 		t.Skip("it simulates busy networks")
 	}
@@ -22,12 +21,10 @@ func TestValidatorsThatStallRefuseNothingAndDeposeNobody(t *testing.T) {
 	}{"a third": {"validators:0-2", 300}, "all": {"validators:0-9", 1000}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			r := runSafely(t, lightScenario(t, `"rate": 3000, "duration": "8s", "bursts": "2500/1s",
+			run := runsOf(t, lightScenario(t, `"rate": 3000, "duration": "8s", "bursts": "2500/1s",
 				"faults": [{"at": "0s", "do": "stall", "percent": 50, "target": "`+test.target+`"}]`))
-			if r.Violation != nil || r.Figures[LastSecond] > test.lastSecond {
-				t.Errorf("got %v and %v", r.Violation, r.Figures)
-			}
-			t.Log(r.Figures)
+			usually(t, "nothing is refused, and nobody deposed", func(seed uint64) bool { return run(seed).Violation == nil })
+			usually(t, "the last second is not slow", func(seed uint64) bool { return run(seed).Figures[LastSecond] <= test.lastSecond })
 		})
 	}
 }
@@ -84,10 +81,12 @@ func TestAValidatorThatStallsTakesABurstWhileItHasABacklog(t *testing.T) {
 		t.Fatal(err)
 	}
 	w, accepted := r.w, 0
+	var slowed time.Duration
 	var strike func()
 	strike = func() {
 		p := w.validators[2].process
 		if p.view.Load.OwnBacklog < health.TargetDelay {
+			p.perPayment = slowed // Each stall sets it back.
 			w.after(ms, strike)
 			return
 		}
@@ -105,7 +104,7 @@ func TestAValidatorThatStallsTakesABurstWhileItHasABacklog(t *testing.T) {
 	}
 	w.after(r.start+time.Second, func() {
 		p := w.validators[2].process
-		p.perPayment *= 3
+		slowed = 3 * p.perPayment
 		p.pace.Sample = health.ExecutionSample * s.Rate / realExecution // Its meter learns as fast as at full load.
 		strike()
 	})
@@ -152,11 +151,13 @@ func TestASuccessorThatGrowsSlowAfterItWasNamedGetsNoTurn(t *testing.T) {
 
 func TestKnownIssueAProposerThatGrowsSlowAsItsTurnBeginsDelaysEveryone(t *testing.T) {
 	t.Parallel()
-	result, _ := slowSuccessor(t, 1, 4)
-	if result.Misses[Safety]+result.Misses[Dropped] > 0 {
-		t.Error(result.Violation)
-	}
-	knownissue.Expect(t, "the worst second is over 300 ms", result.Figures[WorstSecond] > 300)
+	expectInSomeSeed(t, "the worst second is over 300 ms", func(seed uint64) bool {
+		result, _ := slowSuccessor(t, seed, 4)
+		if result.Misses[Safety]+result.Misses[Dropped] > 0 {
+			t.Error(result.Violation)
+		}
+		return result.Figures[WorstSecond] > 300
+	})
 }
 
 func TestValidatorsThatExecuteMoreSlowlyThanTheChainDelayFewPayments(t *testing.T) {

@@ -143,7 +143,7 @@ func (w *world) judgeWait(b *subBlock) {
 	w.measure(SlowestVerdict, max(w.findings.figures[SlowestVerdict], float64(waited/ms)))
 	if waited > verdictLimit && !b.late {
 		b.late = true
-		w.missMany(LateVerdict, len(b.sends), "sub-block %v of v%d had no verdict for %v", b.mark, b.lane, waited)
+		w.missAt(b.lane, LateVerdict, len(b.sends), "sub-block %v of v%d had no verdict for %v", b.mark, b.lane, waited)
 	}
 }
 
@@ -152,7 +152,7 @@ func (w *world) judgeDrop(b *subBlock) {
 		w.verdicts.excusedDrops += len(b.sends)
 		return
 	}
-	w.missMany(Dropped, len(b.sends), "sub-block %v of v%d was dropped, though nothing failed when it was accepted at %v", b.mark, b.lane, b.acceptedAt.Round(ms))
+	w.missAt(b.lane, Dropped, len(b.sends), "sub-block %v of v%d was dropped, though nothing failed when it was accepted at %v", b.mark, b.lane, b.acceptedAt.Round(ms))
 }
 
 func (b *subBlock) acceptedNear(at time.Duration) bool {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"maps"
 	"strings"
 	"testing"
@@ -134,5 +135,32 @@ func TestAReadNodeThatCallsItselfCurrentOwesItsVerdictsToo(t *testing.T) {
 	})
 	if result := w.play(1, func() { r.play(schedule) }); result.Misses[UnheardVerdict] == 0 || !strings.Contains(result.Violation.Error(), "r0 calls itself current") {
 		t.Errorf("got %v", result.Violation)
+	}
+}
+
+func TestAKnownCauseExplainsOnlyTheMissesOfItsValidatorAndTime(t *testing.T) {
+	t.Parallel()
+	r, _, err := lightScenario(t, `"validators": 5`).prepare(1, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	w := r.w
+	w.now = time.Second
+	w.validators[0].longStopCountsUntil = w.now + afterStop
+	link := &r.wires.hosts[1].up
+	for fits := true; fits; {
+		_, fits = link.enter(w.now, linkQueue, packetPayload)
+	}
+	result := w.play(1, func() {
+		w.missAt(0, NeedlessRefusal, 1, "stopped")
+		w.missAt(1, Dropped, 2, "full")
+		w.missAt(2, NeedlessRefusal, 1, "another validator")
+		w.missAt(0, LateVerdict, 1, "another kind")
+		w.now += afterFullLink
+		w.missAt(1, Dropped, 1, "later")
+	})
+	const want = "seed 1 at 1s: another validator\nseed 1 at 1s: another kind\nseed 1 at 5s: later"
+	if !maps.Equal(result.Explained, map[Cause]int{LongStop: 1, FullLink: 2}) || fmt.Sprint(result.Unexplained) != want || result.Misses[Dropped] != 3 {
+		t.Errorf("got %+v", result)
 	}
 }
