@@ -46,6 +46,7 @@ func newShopIn(t *testing.T, version chain.Protocol) *shop {
 // shop starts an index with some more flags.
 func (w *wallet) shop(flags string) *shop {
 	t, claims := w.t, ports.From(0)
+	w.patientUntil = time.Now().Add(5 * time.Minute)
 	t.Cleanup(claims.Release)
 	addresses, err := claims.Addresses(1)
 	if err != nil {

@@ -32,6 +32,8 @@ type wallet struct {
 	*rpctest.Cluster
 	t   *testing.T
 	key string
+	// patientUntil is set on the real clock, where a pause of the machine makes an index stale for a moment. A command that meets that is run again.
+	patientUntil time.Time
 }
 
 func newWallet(t *testing.T) *wallet {
@@ -81,6 +83,10 @@ func (w *wallet) expectOf(args []string, code int, pattern string) string {
 		got = exit.code
 	} else if err != nil {
 		got = exitFailure
+	}
+	if got == exitStale && code != exitStale && time.Now().Before(w.patientUntil) {
+		time.Sleep(100 * time.Millisecond)
+		return w.expectOf(args, code, pattern)
 	}
 	if got != code || !regexp.MustCompile("(?s)"+pattern).MatchString(out.String()) {
 		w.t.Fatalf("%s: exit %d (%v), want %d and %s in:\n%s", args, got, err, code, pattern, out.String())

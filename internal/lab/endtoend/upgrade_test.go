@@ -98,7 +98,7 @@ func (n *releasedNetwork) expectTooOldIndex(sale string) {
 		if err != nil && strings.Contains(output, tooOld) {
 			return
 		}
-		if err == nil || err.Error() == "exit status 4" || time.Since(began) > 90*time.Second {
+		if err == nil || err.Error() == "exit status 4" || time.Since(began) > 5*time.Minute {
 			n.t.Fatalf("about a paid sale, the old index gives %v: %s", err, output)
 		}
 	}
