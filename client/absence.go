@@ -86,9 +86,14 @@ func (t *tour) canProve(a absentee) bool {
 const stateTries = 5
 
 // stateAfter returns the state that judges the act, and whether that is proven to be final and past a second. Any proof
-// of absence holds its hash. A case's version is in a record instead, and the lack of a record has no proof.
+// of absence holds its hash. A case's version is in a record instead.
 func (s *submission) stateAfter(ctx context.Context, l *link, second chain.Expiry) (_ *chain.Governance, proven bool, _ error) {
-	_, onCase := chain.CaseOf(s.act.Change)
+	about, onCase := chain.CaseOf(s.act.Change)
+	if onCase {
+		if state, err := s.provenCases(ctx, l, about.Account); err == nil {
+			return state, true, nil
+		}
+	}
 	for try := 0; try < stateTries && !onCase && s.client.protocol().Rules().ProvesAbsence; try++ {
 		var latest api.Block
 		if err := s.nodes.followUp(ctx, l, 0, api.MethodBlock, api.BlockParams{}, &latest); err != nil {
@@ -110,4 +115,21 @@ func (s *submission) stateAfter(ctx context.Context, l *link, second chain.Expir
 	}
 	state, err := s.client.stateFor(ctx, l, s.act.Change)
 	return state, false, err
+}
+
+// provenCases returns a state that has only an account's cases, from a proof that is not older than the block past the act's deadline.
+func (s *submission) provenCases(ctx context.Context, l *link, account chain.Address) (*chain.Governance, error) {
+	var found api.Records
+	key := chain.FreezesTable.Key(account[:])
+	question := api.RecordsParams{Keys: []chain.RecordKey{key}, Level: chain.Final, Proof: true, NotBefore: s.pastDeadline.Seq}
+	if err := s.nodes.followUp(ctx, l, 2*briefly, api.MethodRecords, question, &found); err != nil {
+		return nil, err
+	} else if err := s.nodes.known.checkRecord(key, &found); err != nil {
+		return nil, err
+	} else if found.Proof.Headers[0].StateBlock < s.pastDeadline.Block {
+		return nil, ErrStale
+	}
+	s.provenAt = found.Proof.Headers[0].Position()
+	freezes, err := freezesIn(found, account)
+	return new(chain.Governance).WithFreezes(freezes), err
 }

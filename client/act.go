@@ -180,6 +180,8 @@ type submission struct {
 	grounds *Receipt
 	// provenAt signs the root of the latest state that is proven.
 	provenAt chain.Position
+	// pastDeadline is a final partial block after which the act cannot execute, once one is known.
+	pastDeadline chain.Position
 }
 
 type acceptedSend struct {
@@ -317,7 +319,8 @@ func (s *submission) doubtLateness(ctx context.Context, l *link) (Receipt, error
 	if err := s.nodes.known.checkTimeIsUp(s.act.Deadline, latest.Anchor); err != nil {
 		return Receipt{}, err
 	}
-	s.nodes.known.sawProven(chain.Final, latest.Anchor.Headers[0].Seq)
+	s.pastDeadline = latest.Anchor.Headers[0].Position()
+	s.nodes.known.sawProven(chain.Final, s.pastDeadline.Seq)
 	state, proven, err := s.stateAfter(ctx, l, s.act.Deadline)
 	switch {
 	case err != nil:
@@ -335,7 +338,11 @@ func (s *submission) confirmUnused(l *link, proven bool) error {
 		return nil
 	}
 	err := s.absence.hear(s.nodes, l.node, ErrUnproven)
-	if err == nil && s.used {
+	if _, onCase := chain.CaseOf(s.act.Change); onCase && s.act.Version > 0 { // The account has a record, so no number of nodes replaces its proof.
+		if err = errors.New("it does not prove that"); s.Laps() > 0 {
+			err = fmt.Errorf("no node proves the account's cases: %w", ErrUnproven)
+		}
+	} else if err == nil && s.used {
 		err = errors.New("another says that it has")
 	}
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/internal/lab/memnet"
+	"kestrel/internal/node/rpc"
 )
 
 // refuseActs has every lane refuse whatever it is sent.
@@ -158,6 +159,49 @@ func TestAnActIsNotLateOnceANodeHasCalledItsVersionUsed(t *testing.T) {
 		brief, cancel := context.WithTimeout(f.ctx, 5*time.Second)
 		defer cancel()
 		if _, err := f.Submit(brief, act); err == nil || client.SafeToDraftAfresh(err) {
+			t.Errorf("got %v", err)
+		}
+	})
+}
+
+func TestASeizureIsLateOnlyByAProofFromAfterItsDeadline(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := startForgetful(t, 1000, rpc.Limits{})
+		officers, about := f.AccountKeys[:2], chain.Case{Account: f.Address(2), Reference: "1/27"}
+		sign := func(change chain.Change, keys ...chain.PrivateKey) *chain.Act {
+			act, err := f.Draft(f.ctx, change, 5*time.Second)
+			must(t, err)
+			for _, key := range keys {
+				act.Approve(key)
+			}
+			return act
+		}
+		f.BetweenSteps(func() {
+			f.Proposer.FinalizeActs(f.Cluster.Act(0, &chain.SetCompliance{Keys: []chain.PublicKey{officers[0].Public(), officers[1].Public()}}))
+		})
+		time.Sleep(time.Second)
+		must(t, errorOf(f.Submit(f.ctx, sign(&chain.Freeze{Case: about}, officers[0]))))
+		before, err := f.ProvenRecord(f.ctx, chain.FreezesTable.Key(about.Account[:]))
+		must(t, err)
+		made := sign(&chain.Seize{Case: about, To: cafe, Amount: 1}, officers...)
+		must(t, errorOf(f.Submit(f.ctx, made)))
+		unsent := sign(&chain.Seize{Case: about, To: cafe, Amount: 2}, officers...)
+		time.Sleep(7 * time.Second)
+		f.refuseActs(api.CodeActTooLate)
+		if err := errorOf(f.Submit(f.ctx, unsent)); !errors.Is(err, chain.ErrActLate) {
+			t.Fatalf("got %v", err)
+		}
+
+		hide := func(result any) any {
+			answer := result.(map[string]any)
+			if answer["proof"] != nil {
+				return before
+			}
+			answer["records"] = before.Records
+			return answer
+		}
+		f.connectTo(f.altering(api.MethodRecords, hide), f.altering(api.MethodRecords, hide))
+		if err := errorOf(f.Submit(f.ctx, made)); !errors.Is(err, client.ErrUnproven) || client.SafeToDraftAfresh(err) {
 			t.Errorf("got %v", err)
 		}
 	})

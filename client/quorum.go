@@ -1,7 +1,7 @@
 package client
 
 // This file is all that the client takes on the word of nodes in place of a proof: an expiry or an act's fate before version 5 of
-// the protocol, the expiry of a request that the ledger does not remember, and that the version of a freeze or a seizure is unused.
+// the protocol, the expiry of a request that the ledger does not remember, and that an account has never been frozen.
 
 import (
 	"context"

@@ -1,5 +1,5 @@
 // All that the client takes on the word of nodes in place of a proof: an expiry or an act's fate before version 5 of the
-// protocol, the expiry of a request that the ledger does not remember, and that the version of a freeze or a seizure is unused.
+// protocol, the expiry of a request that the ledger does not remember, and that an account has never been frozen.
 
 import { KestrelError, UnprovenError } from "./errors.js";
 import { redact } from "./url.js";

@@ -24,6 +24,7 @@ import type { Link } from "./nodes.js";
 import type { Parent } from "./parent.js";
 import { SLOT_MS, idOf } from "./purchase.js";
 import { checkReceipt } from "./pursuit.js";
+import { checkRecord } from "./records.js";
 import { NEVER } from "./request.js";
 import { endOfBlock } from "./seal-proof.js";
 import { awaitSeal, checkSeals } from "./seal.js";
@@ -76,6 +77,8 @@ export class Submission {
   #grounds: ProvenReceipt | undefined;
   /** It signs the root of the latest state that is proven. */
   #provenAt: Header | undefined;
+  /** A final block after which the act cannot execute, once one is known. */
+  #blockPastDeadline = 0;
 
   constructor(
     readonly tour: Tour,
@@ -185,6 +188,7 @@ export class Submission {
     if (level !== "final" || header.slot < 2 * this.act.deadline - 1) {
       throw new ProofError("no final block is past the act's deadline");
     }
+    this.#blockPastDeadline = header.block;
     const { latest, proven } = await this.#stateAfter(link, header.seq, this.act.deadline);
     if ((latest?.version ?? 0) > this.act.version) return this.#fate(link);
     if (!proven) this.#confirmUnused("expired");
@@ -193,15 +197,22 @@ export class Submission {
 
   /** Notes the present node's report that the version is unused, and throws unless that is to be believed. No node may have said otherwise. */
   #confirmUnused(claim: UnprovenError["claim"]): void {
+    // Such an account has a record, so no number of nodes replaces its proof.
+    if (this.act.caseOf && this.act.version > 0)
+      throw this.tour.laps > 0
+        ? new UnprovenError(claim)
+        : new ProofError("the node does not prove the account's cases");
     this.tour.absence.hear(this.tour.node, claim);
     if (this.#used) throw new KestrelError("the nodes differ on whether the act's version is used");
   }
 
   /**
    * Returns the latest use of the act's subject, and whether that is proven to be final and past a second. Any proof of
-   * absence holds the state's hash. A case's version is in a record instead, and the lack of a record has no proof.
+   * absence holds the state's hash. A case's version is in a record instead.
    */
   async #stateAfter(link: Link, seq: number, second: number) {
+    const cases = this.act.caseOf && (await this.#provenCases(link, this.act.caseOf, seq).catch(() => undefined));
+    if (cases) return { latest: cases, proven: true };
     const provable = !this.act.caseOf && provesAbsence(link.network, NEVER - 1);
     for (let tries = 0; tries < STATE_TRIES && provable; tries++) {
       if (tries > 0) await sleep(SLOT_MS, this.tour.signal);
@@ -219,6 +230,17 @@ export class Submission {
       return { latest: governance.versions.find((v) => v.subject === this.act.subject), proven: true };
     }
     return { latest: await this.#latest(link, seq), proven: false };
+  }
+
+  /** Gives an account's cases only from a proof that is not older than the block past the act's deadline. */
+  async #provenCases(link: Link, account: Hex, seq: number) {
+    const question = { keys: [freezesKey(account)], level: "final", proof: true, not_before: seq };
+    const answer = await this.tour.followUp<Records>(link, "kestrel_records", question, HOLD_MS);
+    const found = checkRecord(link.network, freezesKey(account), answer);
+    const header = found.proof?.headers[0];
+    if (!header || header.state_block < this.#blockPastDeadline) return undefined;
+    this.#provenAt = header;
+    return parseFreezes(account, found);
   }
 
   async #latest(link: Link, seq: number) {

@@ -49,3 +49,16 @@ test("without a receipt, it takes two nodes to say that an act took effect", asy
   await assert.rejects(recall([0, 1, "0x01"], [0, 1, "0x01"]), /undecided/);
   assert.deepEqual(await recall([0, 1, "0x01"], [1, 1, "0x01"]), { repeat: true });
 });
+
+test("no number of nodes replaces the proof of a frozen account's cases", async () => {
+  const urls = ["http://a", "http://b"];
+  const tour = {
+    ...{ nodes: { urls }, absence: new Quorum(urls), node: 0, laps: 0 },
+    followUp: async () => ({ records: [], as_of: { seq: 1 } }),
+    link: async () => ({ network: { committees: [] } }),
+    recover: async () => (tour.node++ === 1 ? Object.assign(tour, { node: 0, laps: 1 }) : undefined),
+  };
+  const seizure = { subject: "cases", caseOf: `0x${"11".repeat(20)}`, version: 1, digest: "0x01" };
+  const submission = new Submission(tour as unknown as Tour, seizure as DecodedAct, async () => 0, {} as Parent);
+  await assert.rejects(submission.run(), { name: "UnprovenError" });
+});
