@@ -104,6 +104,17 @@ func (c *Client) isUnrecorded(ctx context.Context, request chain.Request, seq ui
 // requestHold is how long a node is asked to hold a question about a request. The node's watch notices a silence long before.
 const requestHold = 10 * time.Second
 
+// leastHold is time enough for a second node to answer. A first that answers sooner, with nothing, must not keep that from being heard.
+const leastHold = time.Second
+
+var errPutOff = fmt.Errorf("%w: it neither answers the question nor holds it", ErrStale)
+
+// isOverdue reports whether a current node would have said by now how the request has ended.
+func (t *till) isOverdue() bool {
+	now, known := t.nodes.clock.now()
+	return known && now.Sub(t.request.Expiry.Time()) > verdictDue
+}
+
 // A till follows one request to its end.
 type till struct {
 	tour
@@ -129,7 +140,11 @@ func (t *till) await(ctx context.Context) (Receipt, error) {
 		if t.openAt == nil {
 			t.nodes.sales.open(t.request.Salt, chain.MaxLifetime)
 		}
+		asked := time.Now()
 		receipt, err := t.step(ctx)
+		if err == nil && t.openAt == nil && !t.isNews(&receipt) && (time.Since(asked) < leastHold || t.isOverdue()) {
+			err = errPutOff
+		}
 		if t.request.IsLasting() && hasCode(err, api.CodePruned) {
 			if proven, failure := t.recorded(ctx, t.request); failure == nil { // Otherwise another node may have the block.
 				receipt, err = proven, nil

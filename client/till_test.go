@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"net/http"
 	"testing"
@@ -91,5 +92,25 @@ func TestATillAsksAnotherNodeAboutALinkThatOneCannotLookUp(t *testing.T) {
 		f.reconnect(client.Config{URLs: []string{old, f.Nodes[0].URL}})
 		_, err = f.AwaitRequest(f.ctx, link, chain.Final)
 		must(t, err)
+	})
+}
+
+func TestANodeThatPutsATillOffDoesNotKeepAnotherFromBeingHeard(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := startForgetful(t, 1000, rpc.Limits{})
+		paid, unpaid := f.sell(client.Sale{Amount: 10}), f.sell(client.Sale{Amount: 10, Lifetime: time.Second})
+		must(t, errorOf(f.payRequest(0, paid, 0)))
+		after := func(delay time.Duration, alter func(any) any) string {
+			return f.altering(api.MethodRequest, func(result any) any {
+				time.Sleep(delay)
+				return alter(result)
+			})
+		}
+		f.connectTo(after(time.Millisecond, callingOpen), after(20*time.Millisecond, func(result any) any { return result }))
+		ctx, cancel := context.WithTimeout(f.ctx, 15*time.Second)
+		defer cancel()
+		must(t, errorOf(f.AwaitRequest(ctx, paid, chain.Final)))
+		f.connectTo(after(1100*time.Millisecond, callingOpen), f.Nodes[0].URL)
+		equal(t, errorOf(f.AwaitRequest(ctx, unpaid, chain.Final)), client.ErrRequestExpired)
 	})
 }

@@ -44,7 +44,7 @@ const GLANCE_LIFE_MS = 50;
 /** How far the client's time may be from the chain's. */
 const CLOCK_ERROR_MS = 1000;
 /** A current node can prove an expiry well within so long. */
-const VERDICT_DUE_MS = 3000;
+export const VERDICT_DUE_MS = 3000;
 
 class Dropped extends KestrelError {}
 

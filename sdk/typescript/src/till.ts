@@ -5,7 +5,7 @@ import { ProofError, RequestExpiredError, RpcError, StaleError, UnprovenError } 
 import { confirmExpiry } from "./expiry.js";
 import { type Link, isLeftBehind } from "./nodes.js";
 import { LONGEST_LIFETIME_MS } from "./purchase.js";
-import { checkReceipt } from "./pursuit.js";
+import { VERDICT_DUE_MS, checkReceipt } from "./pursuit.js";
 import { Unconfirmed } from "./quorum.js";
 import { attemptsRequest } from "./request.js";
 import { belowSeals, checkSeals } from "./seal.js";
@@ -18,6 +18,9 @@ const HOLD_MS = 10_000;
 
 /** That of a wallet's question, which a node would hold for as long as the request is open, also after a revocation. */
 const BRIEF_HOLD_MS = 500;
+
+/** Is time enough for a second node to answer. A first that answers sooner, with nothing, must not keep that from being heard. */
+const LEAST_HOLD_MS = 1000;
 
 /** Asks who has paid a request. */
 export interface RequestQuestion {
@@ -96,7 +99,7 @@ export class Till {
       return { link, answer: await this.tour.call<Payment>(link, "kestrel_request", question, timeout_ms) };
     };
     const { nodes, node } = this.tour;
-    const own = ask(this.tour.link());
+    const [asked, own] = [performance.now(), ask(this.tour.link())];
     // During a sale it asks the next best node too. So a node that is slow, or has just failed, delays no sale.
     const racing = openAt === undefined && nodes.count > 1;
     const first = await (racing ? this.#ifNews(own, ask(nodes.link(nodes.advisor.best(node), true))) : own);
@@ -105,6 +108,9 @@ export class Till {
     // A payer is left to its attempt, whose decline is proven anyway.
     if (answer.state === "cancelled") throw openAt === undefined ? await this.cancelled(answer.id) : new StillOpen();
     const receipt = await this.#judge(link, answer);
+    const overdue = (nodes.clock.now() ?? 0) - request.expiry * 1000 > VERDICT_DUE_MS;
+    if (openAt === undefined && !this.#isNews(receipt) && (performance.now() - asked < LEAST_HOLD_MS || overdue))
+      throw new StaleError();
     this.tour.absence.clear();
     this.tour.served();
     return receipt;
@@ -115,10 +121,12 @@ export class Till {
     const first = await Promise.race([own.then(() => undefined), other.catch(() => undefined)]);
     if (!first?.answer.receipt || first.answer.as_of.stale || first.answer.state === "expired") return own;
     const receipt = await this.#judge(first.link, first.answer).catch(() => undefined);
-    const declined = receipt?.outcome === "declined";
-    const isNews =
-      receipt && (declined ? this.question.onDeclined && !this.#told.has(receipt.id) : this.#isEnough(receipt));
-    return isNews ? receipt : own;
+    return receipt && this.#isNews(receipt) ? receipt : own;
+  }
+
+  #isNews(receipt: ProvenReceipt | undefined): boolean {
+    if (receipt?.outcome === "declined") return !!this.question.onDeclined && !this.#told.has(receipt.id);
+    return !!receipt && this.#isEnough(receipt);
   }
 
   async #judge(link: Link, answer: Payment): Promise<ProvenReceipt | undefined> {

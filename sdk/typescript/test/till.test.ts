@@ -15,6 +15,12 @@ test("a till waits until the request is paid at its level", async (t) => {
   assert.equal((await client.waitForRequest(purchase(0), { level: "locked" })).level, "locked");
 });
 
+test("a node that puts a till off does not keep another from being heard", async (t) => {
+  const slow = () => new Promise((resolve) => setTimeout(resolve, 200, settled("final")));
+  const client = await connect(t, { kestrel_request: () => pending }, { kestrel_request: slow });
+  assert.equal((await client.waitForRequest(purchase(0), { signal: AbortSignal.timeout(20_000) })).outcome, "paid");
+});
+
 test("a till hears of a decline once, and goes on waiting", async (t) => {
   const [declined, heard, after] = [settled("provisional", 1), [] as ProvenReceipt[], [] as unknown[]];
   const answer = inTurn(declined, settled("final", 1), expired);
