@@ -200,7 +200,7 @@ func (r *refunder) prepare(ctx context.Context, state *refundState, amount chain
 	}
 	purchase = Purchase{ChainID: r.client.Network().ID, evidence: &state.evidence}
 	purchase.Purchase, err = state.evidence.Refund(chain.Purchase{
-		Payer: r.payee, Payee: r.original.Source(), Amount: amount, Reference: r.refund.Reference, Salt: newSalt(), Expiry: chain.ExpiryAt(now.Add(chain.DefaultLifetime)),
+		Payer: r.payee, Payee: r.original.Source(), Amount: amount, Reference: r.refund.Reference, Salt: newSalt(), Expiry: chain.ExpiryAt(now.Add(lifetimeFor(r.key))),
 	}, state.book)
 	if err = cmp.Or(err, new(purchase.unsigned(0, 0)).CheckEvidence()); err != nil {
 		return Purchase{}, fmt.Errorf("%w from the index: %w", chain.ErrProof, err)
@@ -230,6 +230,9 @@ func (r *refunder) weigh(purchase *Purchase, err error) error {
 	if decline, ok := errors.AsType[*DeclinedError](err); ok && decline.Receipt.Reason == chain.Overtaken {
 		r.fence = 0
 		return cmp.Or(r.bearOvertaking(r.client, &decline.Receipt), errRefundAgain)
+	}
+	if verdictOn(err).Why == verdict.Expired && mayPrompt(r.key) { // Each attempt may cost a prompt.
+		return cmp.Or(r.bearExpiry(), err)
 	}
 	switch lacksRight := errors.Is(err, chain.KeyLacksRight); {
 	case lacksRight && !r.proves:

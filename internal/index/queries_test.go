@@ -312,6 +312,10 @@ func (s *service) expectBalance(account chain.Address) {
 func TestTheExplorerIsServed(t *testing.T) {
 	onSQLite(t, func(t *testing.T, f *fixture) {
 		s := f.start(func(c *index.Config) { c.Explorer = fstest.MapFS{"index.html": {Data: []byte("the page")}} })
+		status := must(f.http.Get(s.url + "/v1/status"))
+		if status.Body.Close(); status.Header.Get("Access-Control-Expose-Headers") != "Date" {
+			t.Error("a page of another origin cannot read the index's time")
+		}
 		response := must(f.http.Get(s.url + "/"))
 		defer response.Body.Close()
 		if page := must(io.ReadAll(response.Body)); string(page) != "the page" || !strings.Contains(response.Header.Get("Content-Security-Policy"), "default-src 'self'") {

@@ -126,6 +126,24 @@ func TestEachKeyThatMayRefundStaysWithinThePayment(t *testing.T) {
 	})
 }
 
+// A slowSigner takes as long as a person at a prompt.
+type slowSigner struct {
+	client.Signer
+	takes time.Duration
+}
+
+func (s slowSigner) SignPayment(payment *chain.Payment) error {
+	time.Sleep(s.takes)
+	return s.Signer.SignPayment(payment)
+}
+
+func TestARefundLeavesTimeForAPromptButDoesNotPromptForEver(t *testing.T) {
+	atCounter(t, chain.LatestProtocol, func(c *counter) {
+		c.gives(10)(c.refund(slowSigner{c.AccountKeys[1], 13 * time.Second}, c.sell(10), 0, ""))
+		c.fails("attempt has expired")(c.refund(slowSigner{c.AccountKeys[1], 52 * time.Second}, c.sell(10), 0, ""))
+	})
+}
+
 func TestEachPayeeRefundsItsOwnPartOfASplitOrACapture(t *testing.T) {
 	atCounter(t, chain.LatestProtocol, func(c *counter) {
 		till, fee := c.till(chain.MayRefund), chain.Part{Payee: c.Address(2), Amount: 10}

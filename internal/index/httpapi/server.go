@@ -292,6 +292,7 @@ func (c *Config) respond(warn func(*http.Request, error), success int, handle ha
 		header.Set("Content-Type", "application/json")
 		header.Set("Cache-Control", "no-store")
 		header.Set("Access-Control-Allow-Origin", "*")
+		header.Set("Access-Control-Expose-Headers", "Date") // A page dates its logins by that.
 		header.Set("X-Content-Type-Options", "nosniff")
 		if status == http.StatusServiceUnavailable {
 			header.Set("Retry-After", "1")

@@ -20,7 +20,7 @@ import { formatAmount } from "./money.js";
 import { checkNewName } from "./name.js";
 import { type LevelOptions, checkMembers } from "./options.js";
 import { isPruned } from "./parent.js";
-import { encodeReference, lifetimeFor, randomSalt } from "./purchase.js";
+import { encodeReference, lifetimeFor, mayPrompt, randomSalt } from "./purchase.js";
 import { refundOf } from "./refund-evidence.js";
 import type { PaymentProof } from "./refund-proof.js";
 import { attemptUncapped } from "./refund-version4.js";
@@ -170,6 +170,7 @@ export class Refunder {
     } else if (verdictOn(error).why === "expired" && (error as Error).cause instanceof RpcError) {
       throw new ProofError(`what the index gave does not allow the refund: ${(error as Error).message}`);
     } else {
+      if (verdictOn(error).why === "expired" && mayPrompt(this.key)) this.#patience.bearExpiry(); // Each attempt may cost a prompt.
       if (lacksRight && this.#proven === "pruned") {
         error.message +=
           ". A key that may only refund must prove the payment, and the nodes in reach have pruned it: name an archive";
