@@ -136,7 +136,7 @@ func (c *Client) CancelPayment(ctx context.Context, key Signer, request chain.Re
 }
 
 // CancelPurchase is [Client.CancelPayment] for a use of a reusable request, which OnAttempt was given. Its results are those of
-// [Client.Pay]: the receipt if the purchase was paid after all, and otherwise a *[DeclinedError].
+// [Client.Pay]: the receipt if the purchase was paid after all, and otherwise a *[DeclinedError], or [ErrExpired] if the key is denied.
 func (c *Client) CancelPurchase(ctx context.Context, key Signer, purchase Purchase, level chain.Level) (Receipt, error) {
 	if err := purchase.CheckSaved(); err != nil {
 		return Receipt{}, &UndecidedError{ID: purchase.SavedID, Cause: err}
@@ -149,7 +149,11 @@ func (c *Client) CancelPurchase(ctx context.Context, key Signer, purchase Purcha
 			return Receipt{}, &UndecidedError{ID: purchase.ID(), Cause: err}
 		}
 	}
-	return c.Pay(ctx, key, purchase, level) // That can no longer pay it, and gets its decline proven.
+	receipt, err := c.Pay(ctx, key, purchase, level) // That can no longer pay it, and gets its decline proven.
+	if isDenied(err) {                               // No lane takes it, so only its expiry has a proof.
+		return c.Await(ctx, purchase.ID(), level)
+	}
+	return receipt, err
 }
 
 // withdraw puts up a fence before a printed code's purchase.

@@ -35,8 +35,8 @@ func (c *Client) agreedRecords(ctx context.Context, owner chain.Address, keys []
 	for some := range slices.Chunk(keys, api.MaxRecordKeys) {
 		c.expectFinal()
 		var found []chain.Record
-		err := poll.reach(ctx, func(node int) (_ string, err error) {
-			found, err = c.recordsAt(ctx, node, api.RecordsParams{Keys: some, Level: chain.Final, Owner: owner})
+		err := poll.reach(ctx, func(l *link) (_ string, err error) {
+			found, err = c.recordsAt(ctx, l, api.RecordsParams{Keys: some, Level: chain.Final, Owner: owner})
 			var answer []byte
 			for _, record := range found {
 				answer = record.Append(answer)
@@ -51,59 +51,73 @@ func (c *Client) agreedRecords(ctx context.Context, owner chain.Address, keys []
 	return all, nil
 }
 
-// agreedThat reports whether a final record exists and meets a condition, on the word of two nodes, or of the client's only one.
-func (c *Client) agreedThat(ctx context.Context, key chain.RecordKey, holds func(chain.Record) bool) (met bool, err error) {
+// agreedThat reports whether a final record exists and meets a condition, on the word of two nodes, or alone on that of the client's only one.
+func (c *Client) agreedThat(ctx context.Context, key chain.RecordKey, holds func(chain.Record) bool) (met, alone bool, err error) {
 	c.expectFinal()
-	err = c.newAgreement().reach(ctx, func(node int) (string, error) {
-		found, err := c.recordsAt(ctx, node, api.RecordsParams{Keys: []chain.RecordKey{key}, Level: chain.Final})
+	poll := c.newAgreement()
+	err = poll.reach(ctx, func(l *link) (string, error) {
+		found, err := c.recordsAt(ctx, l, api.RecordsParams{Keys: []chain.RecordKey{key}, Level: chain.Final})
 		met = slices.ContainsFunc(found, holds)
 		return strconv.FormatBool(met), err
 	})
-	return met, err
+	return met, poll.isAlone(), err
 }
-
-func (c *Client) hasOneNode() bool { return len(slices.Compact(c.NodeNames())) == 1 }
 
 // An agreement puts questions to a client's nodes until two give the same answer. A node that fails is asked last from then on.
 type agreement struct {
 	client *Client
 	order  []int
+	// witnesses names each node's word. All sliced nodes share a name, since they may repeat one parent. One that refuses the caller has none.
+	witnesses []string
+}
+
+const slicedWitness, noWitness = "sliced", ""
+
+// isAlone reports whether the client has no two nodes whose word is independent.
+func (a *agreement) isAlone() bool {
+	able := slices.DeleteFunc(slices.Clone(a.witnesses), func(name string) bool { return name == noWitness })
+	return len(slices.Compact(able)) == 1
 }
 
 func (c *Client) newAgreement() *agreement {
-	a, first := &agreement{client: c}, c.nodes.tour().Node
+	a, first := &agreement{client: c, witnesses: c.NodeNames()}, c.nodes.tour().Node
 	for turn := range c.nodes.links {
 		a.order = append(a.order, (first+turn)%len(c.nodes.links))
 	}
 	return a
 }
 
-// reach returns nil as soon as the latest answer is also another node's, or is that of the client's only one.
-func (a *agreement) reach(ctx context.Context, ask func(node int) (answer string, _ error)) error {
+// reach returns nil as soon as the latest answer is also another witness's, or is that of the client's only one.
+func (a *agreement) reach(ctx context.Context, ask func(*link) (answer string, _ error)) error {
 	const laps = 3
-	names, alone := a.client.NodeNames(), a.client.hasOneNode()
 	saidBy, failure := map[string]string{}, errors.New("they differ")
 	for _, node := range slices.Repeat(a.order, laps) {
-		answer, err := ask(node)
+		var answer string
+		l, err := a.client.nodes.link(ctx, node)
+		if err == nil {
+			answer, err = ask(l)
+		}
 		if stop := cmp.Or(ctx.Err(), a.client.known.stopped()); stop != nil {
 			return stop
 		} else if err != nil {
+			if IsForbidden(err) {
+				a.witnesses[node] = noWitness
+			}
 			failure, a.order = err, append(slices.DeleteFunc(a.order, func(other int) bool { return other == node }), node)
 			continue
 		}
-		if other, said := saidBy[answer]; alone || said && other != names[node] {
+		if a.witnesses[node] = a.client.nodes.name(node); l.status.Role == api.RoleSliced {
+			a.witnesses[node] = slicedWitness
+		}
+		if other, said := saidBy[answer]; a.isAlone() || said && other != a.witnesses[node] {
 			return nil
 		}
-		saidBy[answer] = names[node]
+		saidBy[answer] = a.witnesses[node]
 	}
 	return fmt.Errorf("without a proof, it takes the word of two nodes: %w", failure)
 }
 
-func (c *Client) recordsAt(ctx context.Context, node int, params api.RecordsParams) ([]chain.Record, error) {
-	l, err := c.nodes.link(ctx, node)
-	if err != nil {
-		return nil, err
-	}
+func (c *Client) recordsAt(ctx context.Context, l *link, params api.RecordsParams) (_ []chain.Record, err error) {
 	params.NotBefore = c.known.saw(chain.Final, 0)
 	if params, err = c.nodes.recordsQuestion(ctx, l, params); err != nil {
 		return nil, err

@@ -16,7 +16,6 @@ import (
 	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/internal/lab/chaintest"
-	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/lab/rpctest"
 	"kestrel/internal/node/rpc"
@@ -530,11 +529,43 @@ func TestADryRunMarksThePaidRowsThatItHasNotProven(t *testing.T) {
 	}
 }
 
-func TestKnownIssueAClientsOnlyNodeCanMisleadADryRun(t *testing.T) {
+func TestAClientsOnlyNodeGetsNoRowCalledUnpaid(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
-		result := dryRunAfterPaying(t, 1, true)
-		knownissue.Expect(t, "a paid row is called unpaid", result.State == client.RowUnpaid)
-		equal(t, result, client.RowResult{State: client.RowUnpaid, Unproven: true})
+		equal(t, dryRunAfterPaying(t, 1, true), client.RowResult{State: client.RowUndecided, Unproven: true})
+	})
+}
+
+func TestOnlyIndependentNodesAreTwoWitnessesToADryRun(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f, payout := startForgetful(t, 1000, rpc.Limits{}), client.Payout{ID: dated("May"), Rows: payroll().Rows[:1]}
+		_, err := f.payOut(payout)
+		must(t, err)
+		hiding := func(role api.Role) string {
+			return f.alteringAt(f.altering(api.MethodRecords, func(result any) any {
+				result.(map[string]any)["records"] = []any{}
+				return result
+			}), api.MethodStatus, func(result any) any {
+				result.(map[string]any)["role"] = role
+				return result
+			})
+		}
+		refusing := f.altering(api.MethodRecords, func(any) any { return api.Errorf(api.CodeUnauthorized, "") })
+		payout.DryRun = true
+		for name, c := range map[string]struct {
+			nodes []string
+			want  client.RowState
+		}{
+			"two full nodes":              {[]string{hiding(api.RoleReader), hiding(api.RoleReader)}, client.RowUnpaid},
+			"two sliced ones":             {[]string{hiding(api.RoleSliced), hiding(api.RoleSliced)}, client.RowUndecided},
+			"those and an honest one":     {[]string{hiding(api.RoleSliced), hiding(api.RoleSliced), f.Nodes[0].URL}, ""},
+			"one beside one that refuses": {[]string{hiding(api.RoleReader), refusing}, client.RowUndecided},
+		} {
+			f.connectTo(c.nodes...)
+			results, err := f.PayOut(f.ctx, f.AccountKeys[0], payout)
+			if (err != nil) != (c.want == "") || err == nil && results[0].State != c.want {
+				t.Errorf("%s: got %v and %v", name, results, err)
+			}
+		}
 	})
 }
 

@@ -85,7 +85,7 @@ var ErrPayoutIncomplete = errors.New("the payout is incomplete")
 // Without an error, all rows are paid and final. With or without one, the validators' keys prove each result that is paid or declined,
 // and its ID unless that is marked IDUnproven.
 // If other calls' rows can be proven in no cheaper way, it sends them again, and the ledger declines them as already paid.
-// A dry run cannot do that, so it is a preview, and marks what it cannot prove as Unproven.
+// A dry run cannot do that, so it is a preview, and marks what it cannot prove as Unproven. With only one node it calls no row unpaid, but undecided.
 // If it returns no results it has paid nothing: see [ErrPayoutDate], [ErrPayoutClosed], [ErrPayoutChanged], [ErrPayoutFunds], [DeniedError] and [RowError].
 // Otherwise there is one for each row, and an error wraps [ErrPayoutIncomplete].
 func (c *Client) PayOut(ctx context.Context, key Signer, payout Payout) ([]RowResult, error) {
@@ -97,7 +97,9 @@ func (c *Client) PayOut(ctx context.Context, key Signer, payout Payout) ([]RowRe
 		return nil, err
 	} else if payout.DryRun {
 		for i, result := range run.results {
-			run.results[i].Unproven = result.Unproven || !result.State.IsPaid()
+			if run.results[i].Unproven = result.Unproven || !result.State.IsPaid(); result.State == RowUnpaid && run.hasOneWitness {
+				run.results[i].State = RowUndecided
+			}
 		}
 		return run.results, nil
 	}
@@ -144,6 +146,8 @@ type payoutRun struct {
 	proven []bool
 	// askedLedger says that rows were sent to find out whether they are paid.
 	askedLedger bool
+	// hasOneWitness says that no second node can confirm to a dry run that rows are unpaid.
+	hasOneWitness bool
 
 	mu      sync.Mutex
 	results []RowResult

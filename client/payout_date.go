@@ -18,7 +18,7 @@ func (r *payoutRun) cleanID(ctx context.Context) error {
 	if clean == r.ID {
 		return nil
 	}
-	begun, err := r.agreedThat(ctx, chain.PayoutNamed(r.ID).RecordKey(r.key.Account()), func(record chain.Record) bool { return len(record.Value) > 0 })
+	begun, _, err := r.agreedThat(ctx, chain.PayoutNamed(r.ID).RecordKey(r.key.Account()), func(record chain.Record) bool { return len(record.Value) > 0 })
 	if !begun {
 		r.ID = clean
 	}

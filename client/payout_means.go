@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"math"
 
 	"kestrel/chain"
 )
@@ -79,9 +80,12 @@ func (m means) cover(rows []PayoutRow, results []RowResult) error {
 	return m.coverRecords(count, m.balance-due)
 }
 
-// coverRecords knows only the least that the rows' records can need. A crowded ledger asks for more.
+// coverRecords knows how crowded the ledger is only from the reserves that the account already keeps, if it keeps any.
 func (m means) coverRecords(rows int, left chain.Amount) error {
 	reserves := chain.ReservesFor(m.standing.Stored+chain.PayoutStorage(rows), 0, chain.DefaultRecordLimit)
+	if m.standing.Reserves > 0 {
+		reserves = max(reserves, m.standing.Reserves+chain.ReservesFor(chain.PayoutStorage(rows), math.MaxUint64, chain.DefaultRecordLimit))
+	}
 	switch {
 	case m.reserve == 0:
 	case m.key.Budget != 0 && reserves > max(m.standing.Reserves, chain.MaxReservesByLimitedKey):

@@ -16,10 +16,11 @@ func TestAPayoutIsRefusedIfAFreezeOrItsRecordsWouldStopIt(t *testing.T) {
 		t.Fatal(err)
 	}
 	for name, change := range map[string]func(*means){
-		"one short":       func(m *means) { m.balance-- },
-		"earlier records": func(m *means) { m.standing.Stored = 2048 },
-		"a budget":        func(m *means) { m.key.Budget = count },
-		"frozen":          func(m *means) { m.standing.Flags = chain.FrozenPaying },
+		"one short":        func(m *means) { m.balance-- },
+		"earlier records":  func(m *means) { m.standing.Stored = 2048 },
+		"earlier reserves": func(m *means) { m.standing.Reserves = 1 },
+		"a budget":         func(m *means) { m.key.Budget = count },
+		"frozen":           func(m *means) { m.standing.Flags = chain.FrozenPaying },
 	} {
 		m := enough
 		change(&m)

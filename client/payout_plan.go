@@ -130,8 +130,8 @@ func (r *payoutRun) confirmUnpaid(ctx context.Context) error {
 	if paid == len(r.Rows) {
 		return nil
 	}
-	more, err := r.agreedThat(ctx, r.stateKey(), func(record chain.Record) bool { return int(chain.ReadPayoutState(&record).Rows) > paid })
-	if err != nil {
+	more, alone, err := r.agreedThat(ctx, r.stateKey(), func(record chain.Record) bool { return int(chain.ReadPayoutState(&record).Rows) > paid })
+	if r.hasOneWitness = alone; err != nil {
 		return fmt.Errorf("checking that rows are unpaid: %w", err)
 	} else if more {
 		return errMorePaid

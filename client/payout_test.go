@@ -64,7 +64,7 @@ func TestAPayoutThatIsCutOffIsFinishedAWeekLater(t *testing.T) {
 		second.DryRun = false
 		done, err := f.payOut(second)
 		must(t, err)
-		equal(t, done[client.RowPaid], planned[client.RowUnpaid])
+		equal(t, done[client.RowPaid], planned[client.RowUndecided])
 		f.checkPaidOnce()
 	})
 }

@@ -15,6 +15,6 @@
 "Unused" means that it owns nothing, so an account that was emptied is asked about too. So is any that a private node will not speak of.
 The question shows the address in lower case, since a checksum that was computed from a typo would vouch for it.
 
-**What remains.** A script that passes on a mistyped address in lower case still pays it. So does one that takes it from the explorer, which shows lower case.
+**Later,** scripts came to be [refused](bugs/a-script-paid-a-mistyped-address.md) where a terminal is asked.
 
-**Tests.** `TestAKeysAddressHasItsChecksumInJSON` and `TestATerminalIsAskedBeforeMoneyGoesToAnUnusedAddressWithoutAChecksum`.
+**Tests.** `TestAKeysAddressHasItsChecksumInJSON` and `TestNoMoneyGoesUnconfirmedToAnUnusedAddressWithoutAChecksum`.

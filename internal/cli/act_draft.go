@@ -108,10 +108,11 @@ type draftIssueCommand struct {
 	To        *account `help:"Who gets the money (default: the issuer)."`
 	Reference string   `help:"The issuer's own name for this issue, such as that of the bank transfer."`
 	draftFlags
+	payeeFlag
 }
 
 func (c *draftIssueCommand) Run(ctx context.Context, out io.Writer) error {
-	if err := c.confirmPayees(ctx, nil, c.To.addresses()...); err != nil {
+	if err := c.confirmPayees(ctx, &c.clientFlags, nil, c.To.addresses()...); err != nil {
 		return err
 	}
 	issue := &chain.Issue{Issuer: chain.Address(c.Issuer), To: chain.Address(c.Issuer), Amount: chain.Amount(c.Amount), Reference: c.Reference}

@@ -50,6 +50,21 @@ func TestAPayerCallsOffAnUndecidedRun(t *testing.T) {
 	})
 }
 
+func TestADeniedKeyIsWarnedAndCallsOffItsUseOfACode(t *testing.T) {
+	inLatestProtocol(t, func(t *testing.T, w *wallet) {
+		if err := keyfile.Save(w.key+".phone", w.AccountKeys[2]); err != nil {
+			t.Fatal(err)
+		}
+		w.expect("key authorize KEY.phone --key KEY --may pay --limit 1", 0, "")
+		code, use := w.newRequest("--amount 2 --reusable"), "pay --key KEY.phone --from ME --purchase KEY.saved"
+		w.expectAt(code, use, exitDenied, "")
+		if _, err := w.answering("", use+" "+code); !strings.Contains(err.Error(), "may still execute") {
+			t.Errorf("the denial says %v", err)
+		}
+		w.expectAt(code, use+" --cancel", exitExpired, "")
+	})
+}
+
 func TestKeepOnlyRemovesWhatIsNotNamed(t *testing.T) {
 	inLatestProtocol(t, func(t *testing.T, w *wallet) {
 		till, thief := chain.Address{7}.String(), chain.Address{8}.String()

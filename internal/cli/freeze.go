@@ -102,10 +102,11 @@ type draftSeizeCommand struct {
 	To      account  `required:"" help:"Who gets the money."`
 	Payment chain.ID `placeholder:"ID" help:"The payment that this gives back to its payer. The seizure then counts as its refund. It needs an index that holds the account."`
 	indexFlags
+	payeeFlag
 }
 
 func (c *draftSeizeCommand) Run(ctx context.Context, out io.Writer) error {
-	if err := c.confirmPayees(ctx, nil, chain.Address(c.To)); err != nil {
+	if err := c.confirmPayees(ctx, &c.clientFlags, nil, chain.Address(c.To)); err != nil {
 		return err
 	}
 	open, err := c.openCase(ctx)

@@ -77,6 +77,7 @@ type captureCommand struct {
 	Reference string `placeholder:"TEXT" help:"Your name for this capture. A hold gets one capture under each name (default: the hold's reference)."`
 	splitFlags
 	holdFlags
+	payeeFlag
 }
 
 func (*captureCommand) Help() string {
@@ -96,7 +97,7 @@ func (c *captureCommand) Validate() error {
 }
 
 func (c *captureCommand) Run(ctx context.Context, out io.Writer) error {
-	if err := c.confirmPayees(ctx, c.parts()); err != nil {
+	if err := c.confirmPayees(ctx, &c.clientFlags, c.parts()); err != nil {
 		return err
 	}
 	capture := client.Capture{Hold: c.Hold, All: c.Amount == nil, KeepOpen: c.KeepOpen, Reference: c.Reference, Parts: c.parts()}

@@ -33,6 +33,10 @@ func TestCommandsReadPrivateAccountsWithTheKeysThatTheyAreGiven(t *testing.T) {
 		w.expect("key revoke KEY.till --key KEY", 0, `Done`)
 		w.expect("balance ME --read-key KEY.till", exitFailure, `^$`)
 		w.expect("key authorize SHOP --key KEY.till --from ME --may refund --limit 1", exitDenied, `^$`)
+
+		code := w.newRequest("--open --reusable") // Its fence is private too.
+		w.expectAt(code, "pay --key KEY --amount 101 --purchase KEY.first", exitDeclined, "")
+		w.expectAt(code, "pay --key KEY --amount 1 --purchase KEY.second", 0, "final")
 	})
 }
 

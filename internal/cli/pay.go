@@ -33,12 +33,13 @@ type payCommand struct {
 	saleFlags
 	clientFlags
 	indexFlags
+	payeeFlag
 }
 
 func (*payCommand) Help() string {
 	return `Give a shop's request, or else --to and --amount. With a request, or with --purchase, the same command can be run again at any time and never pays twice. A request that was declined is tried again. Without either, or with a reusable code and no --purchase, each run is a new payment. If the nodes have pruned the purchase, an index is asked whether it was paid.
 
-After an undecided run on a request, --cancel settles it without paying: it exits with 0 if that run has paid, and otherwise with 3.
+After an undecided run on a request, --cancel settles it without paying: it exits with 0 if that run has paid, and otherwise with 3 or 4.
 
 Exit codes: 0 paid; 3 declined and 4 expired, after which it is safe to pay afresh; 5 undecided, after which it is not; 9 denied, because the nodes say that the key has no authority, which leaves the purchase undecided; 1 and 2, this run sent nothing.`
 }
@@ -89,7 +90,7 @@ func (p *payCommand) Run(ctx context.Context, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	if err := p.confirmPayees(ctx, append(p.parts(), p.Request.Parts.List()...), append(p.To.addresses(), p.Request.Payee)...); err != nil {
+	if err := p.confirmPayees(ctx, &p.clientFlags, append(p.parts(), p.Request.Parts.List()...), append(p.To.addresses(), p.Request.Payee)...); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, p.Timeout)
@@ -176,7 +177,7 @@ func (r *payReport) conclude(err error) error {
 }
 
 func (p *payCommand) payOrder(ctx context.Context, c *client.Client, key client.Signer, view *payView) (receipt client.Receipt, _ error) {
-	purchase, err := p.prepare(ctx, c, key.Account())
+	purchase, err := p.prepare(client.ReadAs(ctx, key), c, key.Account()) // A printed code's fence is private.
 	if err != nil {
 		return receipt, err
 	}
@@ -236,7 +237,9 @@ func (p *payCommand) prepare(ctx context.Context, c *client.Client, payer chain.
 		return client.Purchase{}, err
 	}
 	purchase, err := p.newPurchase(ctx, c, payer)
-	if err != nil {
+	if err != nil && ctx.Err() != nil {
+		return purchase, err
+	} else if err != nil {
 		return purchase, exitError{err, exitUsage}
 	}
 	if p.Purchase == "" {
@@ -254,25 +257,20 @@ func (p *payCommand) newPurchase(ctx context.Context, c *client.Client, payer ch
 			Payer: payer, Payee: chain.Address(*p.To), Amount: chain.Amount(*p.Amount), Reference: p.Reference, Parts: p.parts(), HoldFor: time.Duration(p.Hold),
 		})
 	}
-	fresh, err := c.Prepare(client.Order{Payer: payer, Payee: p.Request.Payee, Amount: 1})
-	if err != nil {
-		return fresh, err
-	}
-	return p.useOfCode(fresh, c.FenceFor(ctx, p.Request.Request, payer))
-}
-
-// useOfCode returns the use of the reusable request that has a purchase's payer, expiry and salt.
-func (p *payCommand) useOfCode(like client.Purchase, fence chain.Fence) (client.Purchase, error) {
 	extra, _ := p.extra() // Validate has checked it.
-	terms, err := p.Request.Attempt(chain.Attempt{Payer: like.Payer, Extra: extra, Expiry: like.Expiry, Salt: like.Salt, Fence: fence})
-	return client.Purchase{ChainID: p.Request.ChainID, Purchase: terms}, err
+	priced := p.Request.Request
+	if priced.Amount += extra; priced.Amount < extra {
+		return client.Purchase{}, errors.New("the amount is too large")
+	}
+	return c.PurchaseFor(ctx, priced, payer)
 }
 
 // asksForAnother reports whether the command line contradicts a saved purchase.
 func (p *payCommand) asksForAnother(saved client.Purchase) bool {
 	if p.Request.given {
-		use, err := p.useOfCode(saved, saved.Fence())
-		return err != nil || use.ID() != saved.ID()
+		extra, _ := p.extra()
+		use, err := p.Request.Attempt(chain.Attempt{Payer: saved.Payer, Extra: extra, Expiry: saved.Expiry, Salt: saved.Salt, Fence: saved.Fence()})
+		return err != nil || use.ID(p.Request.ChainID) != saved.ID()
 	}
 	return p.To != nil && saved.Payee != chain.Address(*p.To) || p.Amount != nil && saved.Total() != chain.Amount(*p.Amount) ||
 		p.Reference != "" && saved.Reference != p.Reference || p.contradict(&saved.Purchase, p.To != nil && p.Amount != nil)

@@ -31,6 +31,7 @@ type payoutCommand struct {
 	JSON    bool          `help:"Print the summary as JSON, with amounts in millionths."`
 	fromFlag
 	clientFlags
+	payeeFlag
 }
 
 func (*payoutCommand) Help() string {
@@ -68,7 +69,7 @@ func (p *payoutCommand) Run(ctx context.Context, out io.Writer) error {
 	}
 
 	stall.Stop()
-	if err := p.confirmUnchecked(ctx, table.Unchecked(rows)); err != nil {
+	if err := p.confirmUnchecked(ctx, &p.clientFlags, table.Unchecked(rows)); err != nil {
 		return err
 	}
 	stall.Reset(p.Timeout)
@@ -249,7 +250,7 @@ func (r *payoutReport) describe(currency string) string {
 
 // label never has a dry run tell a person that a row is unpaid. It only knows that a real run would send it.
 func (r *payoutReport) label(state client.RowState) string {
-	if r.DryRun && state == client.RowUnpaid {
+	if r.DryRun && !state.IsPaid() {
 		return "to send"
 	}
 	return strings.ReplaceAll(string(state), "_", " ")

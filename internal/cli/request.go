@@ -23,6 +23,7 @@ type requestCommand struct {
 	saleFlags
 	clientFlags
 	indexFlags
+	payeeFlag
 }
 
 func (*requestCommand) Help() string {
@@ -39,7 +40,7 @@ func (r *requestCommand) Validate() error {
 }
 
 func (r *requestCommand) Run(ctx context.Context, out io.Writer) error {
-	if err := r.confirmPayees(ctx, r.parts(), chain.Address(r.To)); err != nil {
+	if err := r.confirmPayees(ctx, &r.clientFlags, r.parts(), chain.Address(r.To)); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, r.Timeout)

@@ -92,8 +92,11 @@ func (f *fromFlag) suggestFrom(err error) error {
 
 // explainDenial gives an error its exit code if it says that the key has no authority, and otherwise returns nil.
 func explainDenial(err error) error {
-	if _, denied := errors.AsType[*client.DeniedError](err); !denied && !isKeyRefused(err) {
+	denial, denied := errors.AsType[*client.DeniedError](err)
+	if !denied && !isKeyRefused(err) {
 		return nil
+	} else if denied && denial.ID != (chain.ID{}) {
+		err = fmt.Errorf("%w\nThat is only the nodes' word, so what was sent may still execute until %s. Run this again, and do not settle it in another way before", err, denial.ID.Expiry().Time().UTC().Format(time.RFC3339))
 	}
 	return exitError{fmt.Errorf("%w\n'kestrel key list ACCOUNT' shows what each key may do", err), exitDenied}
 }

@@ -26,6 +26,7 @@ type tapCommand struct {
 	JSON      bool            `help:"Print each tap's outcome, with its proof, as JSON."`
 	fromFlag
 	clientFlags
+	payeeFlag
 }
 
 func (*tapCommand) Help() string {
@@ -50,7 +51,7 @@ func (t *tapCommand) Validate() error {
 
 func (t *tapCommand) Run(ctx context.Context, out io.Writer) error {
 	outliveOutput()
-	if err := t.confirmPayees(ctx, t.Request.Parts.List(), append(t.To.addresses(), t.Request.Payee)...); err != nil {
+	if err := t.confirmPayees(ctx, &t.clientFlags, t.Request.Parts.List(), append(t.To.addresses(), t.Request.Payee)...); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, t.Timeout)

@@ -45,27 +45,36 @@ func withTerminal(ctx context.Context) context.Context {
 
 var errNotConfirmed = exitError{errors.New("the payee was not confirmed, so nothing was done"), exitUsage}
 
-// confirmPayees is confirmUnchecked for those of the payees that the command line spells without a checksum, also within a request.
-func (f *clientFlags) confirmPayees(ctx context.Context, parts []chain.Part, payees ...chain.Address) error {
+// payeeFlag is for every command that names somebody to be paid.
+type payeeFlag struct {
+	NewPayees bool `env:"KESTREL_NEW_PAYEES" help:"Take addresses that have no checksum and hold no money. Without this a terminal is asked, and a script is refused."`
+}
+
+// confirmPayees is confirmUnchecked for those of the payees that the command line spells without a checksum.
+// A request counts only at a terminal, since a script does not type one.
+func (f *payeeFlag) confirmPayees(ctx context.Context, nodes *clientFlags, parts []chain.Part, payees ...chain.Address) error {
 	for _, part := range parts {
 		payees = append(payees, part.Payee)
 	}
 	args, _ := ctx.Value(argumentsKey{}).([]string)
-	return f.confirmUnchecked(ctx, slices.DeleteFunc(payees, func(payee chain.Address) bool {
+	if ctx.Value(terminalKey{}) == nil {
+		args = slices.DeleteFunc(slices.Clone(args), func(arg string) bool { return strings.Contains(strings.ToLower(arg), "kestrel:") })
+	}
+	return f.confirmUnchecked(ctx, nodes, slices.DeleteFunc(payees, func(payee chain.Address) bool {
 		plain := strings.ToLower(payee.String())
 		return plain == payee.String() || !slices.ContainsFunc(args, func(arg string) bool { return strings.Contains(arg, plain) })
 	}))
 }
 
-// confirmUnchecked takes addresses that came without a checksum. At a terminal, it asks about those that are not known to hold money,
-// since a typo gives an account that nobody owns. Call it before any timeout begins.
-func (f *clientFlags) confirmUnchecked(ctx context.Context, payees []chain.Address) error {
-	at, attended := ctx.Value(terminalKey{}).(*terminal)
-	if !attended || len(payees) == 0 {
+// confirmUnchecked takes addresses that came without a checksum, since a typo gives an account that nobody owns. At a terminal, it asks about
+// those that are not known to hold money. Elsewhere it refuses those that are known to hold none. Call it before any timeout begins.
+func (f *payeeFlag) confirmUnchecked(ctx context.Context, nodes *clientFlags, payees []chain.Address) error {
+	if len(payees) == 0 || f.NewPayees {
 		return nil
 	}
-	doubted, unknown := f.unused(ctx, payees)
-	if len(doubted) == 0 {
+	at, attended := ctx.Value(terminalKey{}).(*terminal)
+	doubted, unknown := nodes.unused(ctx, payees)
+	if len(doubted) == 0 || unknown && !attended {
 		return nil
 	}
 	question := "These addresses have no checksum, and hold no money:\n"
@@ -78,7 +87,9 @@ func (f *clientFlags) confirmUnchecked(ctx context.Context, payees []chain.Addre
 	if len(doubted) > doubtsShown {
 		question += fmt.Sprintf("  and %d more\n", len(doubted)-doubtsShown)
 	}
-	if !at.confirm(ctx, question+"If a digit is wrong, the money is lost. Go on? [y/N] ") {
+	if !attended {
+		return exitError{fmt.Errorf("%w\n%sIf a digit is wrong, the money is lost. Write them with their checksums, or give --new-payees", errNotConfirmed, question), exitUsage}
+	} else if !at.confirm(ctx, question+"If a digit is wrong, the money is lost. Go on? [y/N] ") {
 		return errNotConfirmed
 	}
 	return nil

@@ -29,7 +29,7 @@ func (w *wallet) answering(answer, line string) (asked string, _ error) {
 	return questions.String(), err
 }
 
-func TestATerminalIsAskedBeforeMoneyGoesToAnUnusedAddressWithoutAChecksum(t *testing.T) {
+func TestNoMoneyGoesUnconfirmedToAnUnusedAddressWithoutAChecksum(t *testing.T) {
 	t.Parallel()
 	w := walletOf(t, rpctest.StartIn(chain.LatestProtocol, nil, 1, rpc.Limits{}))
 	w.Run()
@@ -53,6 +53,9 @@ func TestATerminalIsAskedBeforeMoneyGoesToAnUnusedAddressWithoutAChecksum(t *tes
 		if asked, err := w.answering("\n", line); !errors.Is(err, errNotConfirmed) || !strings.Contains(asked, typo) || strings.Contains(asked, used) {
 			t.Errorf("%s asks %q, and ends with %v", line, asked, err)
 		}
+		if !strings.Contains(line, "kestrel:") { // A script is refused.
+			w.expect(line, exitUsage, `^$`)
+		}
 	}
 	w.expect("balance "+typo, 0, `^0.00 `)
 	for _, line := range []string{"pay --key KEY --amount 1 --to " + used, "request --amount 1 --to " + unused.String(), "payout KEY.sound --key KEY --dry-run --id wages-" + time.Now().Format("2006-01")} {
@@ -60,6 +63,8 @@ func TestATerminalIsAskedBeforeMoneyGoesToAnUnusedAddressWithoutAChecksum(t *tes
 			t.Errorf("%s asks %q, and ends with %v", line, asked, err)
 		}
 	}
+	w.expect("request --amount 1 --new-payees --to "+typo, 0, `^kestrel:`)
+	w.expect("pay --key KEY --amount 1 --to "+used, 0, `final`)
 	if _, err := w.answering("Y\r\n", "pay --key KEY --amount 2 --to "+typo); err != nil {
 		t.Fatal(err)
 	}

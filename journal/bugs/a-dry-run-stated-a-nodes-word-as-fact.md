@@ -29,7 +29,7 @@ Private nodes also withhold proofs of records. So the poll of two nodes would st
 
 **Version 5's proofs of absence do not reach.** They cover the purchases of a closed second, and paid links. A row's purchase has a random salt and its run's expiry, so a later run cannot name it.
 
-**Still open, for programs.** The command's summary no longer says "unpaid" but "to send", which is true whatever the node hides. In JSON, the results file and the libraries the state is still `unpaid`, with its mark.
+**Left open at first, and [since closed](a-dry-run-miscounted-its-witnesses.md).** The command's summary no longer says "unpaid" but "to send", which is true whatever the node hides. In JSON, the results file and the libraries the state is still `unpaid`, with its mark.
 A hidden payout looks just like a new one, so another name would change every first dry run. Version 0.3.0 documents that a dry run calls rows unpaid on an only node's word, and a program that skips the real run when it counts none would stop paying wages.
 
-**Test.** `TestADryRunMarksThePaidRowsThatItHasNotProven`, `TestAnOnlyNodeGetsNoPayoutCalledChangedAsAFact`, their like in the SDK, and `TestKnownIssueAClientsOnlyNodeCanMisleadADryRun`.
+**Test.** `TestADryRunMarksThePaidRowsThatItHasNotProven`, `TestAnOnlyNodeGetsNoPayoutCalledChangedAsAFact`, and their like in the SDK.

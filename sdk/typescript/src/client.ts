@@ -34,10 +34,11 @@ import { changeHome, homeOf } from "./home.js";
 import { admitKind, removeKind, setHomeKind } from "./kind-home.js";
 import { NO_FENCE, WITHDRAWAL, readFence, requestFenceKey } from "./fence.js";
 import { type Capture, Capturer, type HoldChain, type Step, captureStep, releaseStep } from "./capture.js";
-import { Agreement, type Found, agreedRecords } from "./confirmed.js";
+import { Agreement, type Found, type Said, agreedRecords } from "./confirmed.js";
 import { endOf, lineage, takeSuccessor } from "./ending.js";
 import {
   ClosedError,
+  DeniedError,
   MalformedError,
   NO_ID,
   NoAccountError,
@@ -113,6 +114,7 @@ import {
   nextAttempt,
   readPayOptions,
   recordedPayment,
+  setsOwnExpiry,
   undecidedAttempt,
 } from "./request-pay.js";
 import { RequestResolver, type ResolverCalls, hasAttempts } from "./request-resolve.js";
@@ -518,7 +520,10 @@ export class Client {
     const { signal } = checkMembers(options, LEVEL_OPTIONS);
     checkSaved(purchase);
     if (!this.#parentOf(purchase)) await withdraw(this, key, purchase, signal);
-    return this.pay(key, purchase, options); // That can no longer pay it, and gets its decline proven.
+    // That can no longer pay it, and gets its decline proven. If no lane takes it, only its expiry has a proof.
+    return this.pay(key, purchase, options).catch((failure) =>
+      failure instanceof DeniedError ? this.wait(purchaseId(purchase), options) : Promise.reject(failure),
+    );
   }
 
   /**
@@ -540,13 +545,10 @@ export class Client {
     if (!marksRequest(request.salt)) return 0;
     const account = parseAddress(payer);
     const read = () => this.#readFence(request, account, options.signal);
-    const proving = withTimeout(2 * this.#nodes.patienceMs, options.signal, (signal) =>
-      this.#timekeeper.awaitProof(signal),
-    );
-    const [proof, fence] = await Promise.allSettled([proving, read()]);
-    // Only a proof can say that the chain has no fences.
-    if (fence.status === "fulfilled" && fence.value) return fence.value;
-    return proof.status === "fulfilled" ? read() : NO_FENCE;
+    const reading = read();
+    // The attempt needs a proven time, and only that proof shows whether the chain has fences.
+    if (setsOwnExpiry(request)) await Promise.all([reading, this.#timekeeper.awaitProof(options.signal)]);
+    return (await reading) || read();
   }
 
   /** Is prompt, since a card may be waiting. */
@@ -936,19 +938,23 @@ export class Client {
     return agreedRecords(this.#nodes.urls.map(redact), all, (node, keys) => this.#recordsAt(node, keys, signal, owner));
   }
 
-  #agreedThat(key: Hex, holds: (found: Found) => boolean, signal: AbortSignal | undefined): Promise<boolean> {
-    const ask = (node: number) => this.#recordsAt(node, [key], signal).then(holds);
-    return new Agreement(this.#nodes.urls.map(redact)).reach(ask, String);
+  async #agreedThat(key: Hex, holds: (found: Found) => boolean, signal: AbortSignal | undefined) {
+    const poll = new Agreement(this.#nodes.urls.map(redact));
+    const found = await poll.reach(
+      (node) => this.#recordsAt(node, [key], signal),
+      (found) => `${holds(found)}`,
+    );
+    return { met: holds(found), alone: poll.isAlone };
   }
 
-  async #recordsAt(node: number, keys: Hex[], signal: AbortSignal | undefined, owner?: Hex): Promise<Found> {
+  async #recordsAt(node: number, keys: Hex[], signal: AbortSignal | undefined, owner?: Hex): Promise<Said> {
     const tour = Object.assign(new Tour(this.#nodes, signal), { node });
     const link = await tour.link();
     this.#expectFinal();
     const params = { keys, owner, level: "final", not_before: this.#seen.latest("final") };
     const found = await tour.followUp<Records>(link, "kestrel_records", params, 2 * BRIEFLY_MS);
     if (found.as_of.stale) throw new StaleError();
-    return unprovenRecords(keys, "final", found);
+    return { ...unprovenRecords(keys, "final", found), sliced: link.status.role === "sliced" };
   }
 
   /** Describes the node that the client is using. That is a stale one only if no current one is in reach. */

@@ -3,14 +3,17 @@
 
 import type { Hex, LedgerRecord, Records } from "./api.js";
 import { KestrelError } from "./errors.js";
+import { isForbidden } from "./login.js";
 import { MAX_RECORD_KEYS } from "./records.js";
 
 const LAPS = 3;
 
 export type Found = Pick<Records, "records" | "proof">;
 
-/** Asks one node, which must be current, for final records. */
-type Ask = (node: number, keys: Hex[]) => Promise<Found>;
+/** What one node, which must be current, has said of some final records. */
+export type Said = Found & { sliced?: boolean };
+
+type Ask = (node: number, keys: Hex[]) => Promise<Said>;
 
 /** Returns records on the word of two nodes, or of the client's only one. */
 export async function agreedRecords(names: string[], keys: Hex[], ask: Ask): Promise<Found> {
@@ -22,26 +25,35 @@ export async function agreedRecords(names: string[], keys: Hex[], ask: Ask): Pro
   return { records: all };
 }
 
-/** Puts questions to nodes until two give the same answer. Nodes of one name count as one. One that fails is asked last from then on. */
+/** Puts questions to nodes until two give the same answer. One that fails is asked last from then on. */
 export class Agreement {
   #order: number[];
+  /** Names each node's word. All sliced nodes share a name, since they may repeat one parent. One that refuses the caller has none. */
+  readonly #witnesses: (string | undefined)[];
 
   constructor(private readonly names: string[]) {
-    this.#order = [...names.keys()];
+    [this.#order, this.#witnesses] = [[...names.keys()], [...names]];
   }
 
-  async reach<T>(ask: (node: number) => Promise<T>, textOf: (answer: T) => string): Promise<T> {
-    const [needed, saidBy] = [Math.min(2, new Set(this.names).size), new Map<string, Set<string>>()];
+  /** Whether the client has no two nodes whose word is independent. */
+  get isAlone(): boolean {
+    return new Set(this.#witnesses.filter(Boolean)).size === 1;
+  }
+
+  async reach(ask: (node: number) => Promise<Said>, textOf: (answer: Found) => string): Promise<Found> {
+    const saidBy = new Map<string, Set<string>>();
     let cause: unknown = "they differ";
     for (const node of Array<number[]>(LAPS).fill(this.#order).flat()) {
       try {
         const answer = await ask(node);
         const text = textOf(answer);
-        const witnesses = (saidBy.get(text) ?? new Set<string>()).add(this.names[node]!);
-        if (witnesses.size === needed) return answer;
+        const witness = (this.#witnesses[node] = answer.sliced ? "sliced" : this.names[node]!);
+        const witnesses = (saidBy.get(text) ?? new Set<string>()).add(witness);
+        if (witnesses.size > 1 || this.isAlone) return answer;
         saidBy.set(text, witnesses);
       } catch (failure) {
         cause = failure;
+        if (isForbidden(failure)) this.#witnesses[node] = undefined;
         this.#order = [...this.#order.filter((other) => other !== node), node];
       }
     }

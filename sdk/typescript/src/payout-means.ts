@@ -87,7 +87,7 @@ export function lackOfAuthority({ key, stopped }: Means, rows: Rows): string | u
   return `the total to pay is ${formatAmount(due)}, and the key has spent ${formatAmount(key.spent)} of its budget of ${formatAmount(key.budget)}`;
 }
 
-/** Says why the account cannot afford all of the rows, if that is so. A crowded ledger asks for more reserves than this knows. */
+/** Says why the account cannot afford all of the rows, if that is so. Only the reserves that it keeps tell of a crowded ledger. */
 export function lackOfFunds(
   { balance, reserve, stored, reserves, frozen, key }: Means,
   rows: Rows,
@@ -95,7 +95,9 @@ export function lackOfFunds(
   const due = sumOf(rows);
   if (frozen) return "the payer's account is frozen";
   if (due > balance) return `the total to pay is ${formatAmount(due)}, and the balance is ${formatAmount(balance)}`;
-  const needed = Math.ceil((stored + STATE_SIZE + rows.length * ROW_SIZE - MOST_FREE) / PER_RESERVE);
+  const added = STATE_SIZE + rows.length * ROW_SIZE;
+  const least = Math.ceil((stored + added - MOST_FREE) / PER_RESERVE);
+  const needed = reserves > 0 ? Math.max(least, reserves + Math.ceil(added / PER_RESERVE)) : least;
   if (reserve > 0n && key?.budget && needed > Math.max(reserves, MAX_RESERVES_BY_LIMITED_KEY))
     return "so many rows exceed the account's free storage, so sign with a key that has no budget";
   const kept = BigInt(needed) * reserve;

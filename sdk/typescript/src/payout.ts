@@ -46,7 +46,7 @@ export interface PayoutRow {
 }
 
 export interface PayoutOptions extends Options {
-  /** Makes all the checks and finds what has been paid, but sends nothing. */
+  /** Makes all the checks and finds what has been paid, but sends nothing. With only one node it calls no row unpaid, but undecided. */
   dryRun?: boolean;
   /** The most rows to send in a second. The default, 1,400, leaves room for tills under a node's usual limit. */
   rate?: number;
@@ -88,7 +88,6 @@ export class PayoutError extends KestrelError {
 }
 
 const [PAYOUT_TABLE, ROW_TABLE] = [5, 6];
-/** The first version of the protocol that has payouts. */
 /** How many rows may be on their way at once, and how often one may expire before the run stops. */
 const [MOST_OPEN, ATTEMPTS] = [512, 3];
 /** Beyond this time a row narrows the window. That can double before it shows, which must still fit a purchase's lifetime. */
@@ -132,8 +131,8 @@ interface Payer {
   prove(id: Hex, signal: AbortSignal): Promise<unknown>;
   /** Is `rows` for final records, on the word of two nodes. */
   agreedRows(keys: Hex[]): Promise<Found>;
-  /** Whether a condition holds of a final record, on the word of two nodes. */
-  agreedThat(key: Hex, holds: (found: Found) => boolean): Promise<boolean>;
+  /** Whether a condition holds of a final record, on the word of two nodes, or alone on that of the client's only one. */
+  agreedThat(key: Hex, holds: (found: Found) => boolean): Promise<{ met: boolean; alone: boolean }>;
   /** Returns a final record by a proof, or else by the word of two nodes. */
   confirmed(key: Hex): Promise<Found>;
   /** Whether the chain's time has reached this one, by a proof. */
@@ -221,6 +220,8 @@ export class PayoutRun {
   #list: Uint8Array = new Uint8Array();
   /** Rows were sent to find out whether they are paid. */
   #askedLedger = false;
+  /** No second node can confirm to a dry run that rows are unpaid. */
+  #hasOneWitness = false;
   /** When earlier runs' attempts have all expired. The first decline sets it. */
   #earlierRunsEnd: number | undefined;
 
@@ -256,7 +257,8 @@ export class PayoutRun {
     const state = await this.#plan().catch((cause) => Promise.reject(this.#askedLedger ? incomplete(cause) : cause));
     if (this.options.dryRun) {
       await this.#proveEach(this.#confirmByRecords);
-      for (const row of this.#unpaid()) row.result = { ...row.result, unproven: true };
+      for (const row of this.#unpaid())
+        row.result = { state: this.#hasOneWitness ? "undecided" : "unpaid", unproven: true };
       return results();
     }
     const list = (this.#list = await abortable(listOf(this.key, this.rows), this.options.signal));
@@ -318,7 +320,7 @@ export class PayoutRun {
   /** Cleans the id, unless a payout began under it as it is. Version 0.2.0 took any. */
   async #cleanId(): Promise<void> {
     const clean = cleanPayoutName(this.#name);
-    if (clean === this.#name || (await this.payer.agreedThat(this.stateKey, (found) => !!stateIn(found)))) return;
+    if (clean === this.#name || (await this.payer.agreedThat(this.stateKey, (found) => !!stateIn(found))).met) return;
     const given = this.rows.map(({ payee, amount, reference }) => ({ payee, amount, reference }));
     this.#nameRows(clean, given);
   }
@@ -366,7 +368,8 @@ export class PayoutRun {
     if (!this.options.dryRun || this.rows.every(isPaid)) return state;
     // The nodes' counts need not be equal, since another run may be paying.
     const countsMore = (found: Found) => (stateIn(found)?.rows ?? 0) > this.#paid().length;
-    const hidden = await this.payer.agreedThat(this.stateKey, countsMore);
+    const { met: hidden, alone } = await this.payer.agreedThat(this.stateKey, countsMore);
+    this.#hasOneWitness = alone;
     return hidden ? this.#recallConfirmed("more rows are paid") : state;
   }
 

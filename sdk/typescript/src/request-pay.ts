@@ -114,7 +114,7 @@ export async function isUnrecorded(
 }
 
 /** Whether an attempt expires by the wallet's idea of the time. By too late a time it could outlast a fence. */
-const setsOwnExpiry = (request: PaymentRequest): boolean => !!request.since || isReusable(request);
+export const setsOwnExpiry = (request: PaymentRequest): boolean => !!request.since || isReusable(request);
 
 /** Names the attempt only if its fate is that of the payment. */
 export function undecidedAttempt(request: PaymentRequest, failure: UndecidedError): UndecidedError {

@@ -35,7 +35,7 @@ async function payOut(script: object, options: sdk.PayoutOptions = {}, rows = 1,
     prove: async () => {},
     expectFinal() {},
     hasPassed: async () => false,
-    agreedThat: async () => false,
+    agreedThat: async () => ({ met: false, alone: false }),
     pay: async () => {},
     ...script,
   };
@@ -94,6 +94,33 @@ test("rows that no node can prove take the ledger's decline, or in a dry run the
   await assert.rejects(dryRun(["a", "b"], 1), /two nodes/);
   await assert.rejects(dryRun(["a", "a", "b"], 2), /two nodes/);
   await assert.rejects(dryRun(["a", "b", "c"], 1), sdk.ProofError);
+});
+
+test("sliced nodes are one witness, and a node that refuses the caller is none", async () => {
+  const poll = (...nodes: (object | (() => Promise<never>))[]) =>
+    agreedRecords(
+      nodes.map((_, node) => `${node}`),
+      ["0x"],
+      async (node) => {
+        const said = nodes[node];
+        return typeof said === "function" ? said() : said;
+      },
+    );
+  const sliced = { ...unbegun, sliced: true };
+  await assert.rejects(poll(sliced, sliced, paidInFull), /two nodes/);
+  assert.deepEqual(await poll(sliced, sliced), unbegun);
+  assert.deepEqual(await poll(paidInFull, refuse("unauthorized")), paidInFull);
+});
+
+test("a payout leaves the reserves that its account already keeps", async () => {
+  const standing = { records: [{ value: toHex(join(u64(0), u64(4096), u32(2), new Uint8Array(1))) }] };
+  const keeping = (balance: string) => ({
+    balance: async () => ({ balance }),
+    governance: async () => ({ reserve: "10" }),
+    records: async ([name]: string[]) => (name?.startsWith("0x00") ? standing : unbegun),
+  });
+  await assert.rejects(payOut(keeping("34"), { dryRun: true }), { reason: "funds" });
+  await payOut(keeping("35"), { dryRun: true });
 });
 
 test("a row that a node denies is not called unpaid", async () => {
@@ -190,7 +217,7 @@ test("a silent node is not asked for each batch of records", async () => {
 
 test("one node cannot hide paid rows from a dry run", async () => {
   const hidden = {
-    agreedThat: async (_: sdk.Hex, holds: (found: object) => boolean) => holds(paidInFull),
+    agreedThat: async (_: sdk.Hex, holds: (found: object) => boolean) => ({ met: holds(paidInFull) }),
     confirmed: async () => paidInFull,
   };
   const dryRun = (script: object) => payOut({ ...hidden, ...script }, { dryRun: true });
@@ -205,6 +232,7 @@ test("a dry run states only what is proven", async () => {
     return [state, unproven];
   };
   assert.deepEqual(await dryRun({}), ["unpaid", true]);
+  assert.deepEqual(await dryRun({ agreedThat: async () => ({ met: false, alone: true }) }), ["undecided", true]);
   assert.deepEqual(await dryRun(begun), ["already_paid", undefined]);
   assert.deepEqual(await dryRun({ ...begun, prove: pruned, agreedRows: anyRows }), ["already_paid", true]);
   const hiding = { ...begun, rows: async () => unbegun, confirmed: async () => paidInFull };

@@ -116,6 +116,17 @@ test("a wallet is told of the request, and not of one attempt", { timeout: 180_0
     await Promise.all(sales.map(check));
   });
 
+  await t.test("a key that is denied calls off its use of a code", async () => {
+    const [owner, phone] = [devnet.key(1), sdk.Key.generate()];
+    await client.keys.authorize(owner, phone.address, { rights: ["pay"], budget: 5n, period: "month" });
+    const [key, code] = [
+      sdk.onBehalfOf(owner.address, phone),
+      client.newRequest({ payee, amount: 10n, reusable: true }),
+    ];
+    const use = client.purchaseFor(code, owner.address, await client.fenceFor(code, owner.address));
+    await assert.rejects(client.cancelPurchase(key, use), sdk.ExpiredError);
+  });
+
   await t.test("a gate is told of the request, whichever tap it relays", async () => {
     const check = async (sale: object) => {
       const [phone, bill] = [sdk.Key.generate(), client.newRequest({ payee, amount: 10n, ...sale })];
