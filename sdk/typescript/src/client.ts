@@ -240,7 +240,7 @@ export class Client {
     let ahead: Ahead | undefined;
     if (purchase && request.chain_id === checkMembers(config, CONFIG).chainId) {
       ahead = await signAhead(purchase, key, lane, options.signal);
-      options.onAttempt?.(purchase);
+      await options.onAttempt?.(purchase);
     }
     const onAttempt = (next: Purchase) => purchaseId(next) !== ahead?.id && options.onAttempt?.(next);
     const [rest, connecting] = [{ ...options, onAttempt }, Client.#connect(config, ahead)];

@@ -41,8 +41,8 @@ import { verdictOn } from "./verdict.js";
 export interface PayOptions extends LevelOptions {
   /** Is added to the amount of an open request: a tip, or all that is paid if the request names no amount. */
   extra?: Amount | bigint;
-  /** Is given each purchase before it is sent. */
-  onAttempt?: (purchase: Purchase) => void;
+  /** Is given each purchase before it is sent. If it returns a promise, as saving may, the send waits for that. */
+  onAttempt?: (purchase: Purchase) => unknown;
   /** Is given each step that `track` would yield. */
   onProgress?: (step: Progress) => void;
   /** Is told at once if the call's attempt is declined while the request is open. */
@@ -240,7 +240,7 @@ export class RequestPayment {
     const paid = this.#skipped && !earlier && (await this.#resolver.askSoFar(purchase, this.#skipped));
     if (paid) return paid;
     this.#skipped = 0;
-    this.options.onAttempt?.(purchase);
+    await this.options.onAttempt?.(purchase);
     try {
       return await this.#follow(pursuit);
     } catch (no) {

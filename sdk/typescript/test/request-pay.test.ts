@@ -24,6 +24,11 @@ test("a wallet is told of the request, and not of one attempt", { timeout: 180_0
     await assert.rejects(client.payRequest(rich, link, options), { name: "UndecidedError", id: /^0x0+$/ });
   });
 
+  await t.test("nothing is sent that the wallet has failed to save", async () => {
+    const [code, full] = [client.newRequest({ payee, amount: 1n, reusable: true }), new Error("the store is full")];
+    await assert.rejects(client.payRequest(rich, code, { onAttempt: () => Promise.reject(full) }), full);
+  });
+
   await t.test("a request that was stored with nulls is paid by a second attempt", async () => {
     const nulls = { since: null, open: null, parts: null, hold_seconds: null } as object;
     const stored = { ...client.newRequest({ payee, amount: 10n }), ...nulls };
