@@ -86,7 +86,7 @@ func TestKeysInAnHSMGovernIssuePayAndFreeze(t *testing.T) {
 		kestreld act draft issue 50.00 --issuer "$(uri issuer)" --reference wire --out change.act
 		as issuer
 		kestrel pay --to "$(uri shop)" --amount 20.00 --key "$(uri issuer)"
-		kestrel pay --to ` + payee + ` --amount 7.00 --key "$(uri shop)"
+		kestrel pay --to ` + payee + ` --amount 7.00 --new-payees --key "$(uri shop)"
 		kestreld act draft freeze "$(uri shop)" --case court --out change.act
 		as officer
 		kestrel balance "$(uri shop)"`)

@@ -222,7 +222,7 @@ test("the till refuses an amount above the supply without a request", async () =
 
 test("the till's balances follow money that it did not move", async () => {
   const [before, shop] = [await page.textContent("#shop"), (await page.getAttribute("#shop a", "href")).split("/").at(-1)];
-  await kestrel("pay", "--json", "--node", devnet.validators.join(), "--key", `${devnet.dir}/keys/account-0.key`, "--to", shop, "--amount", "1");
+  await kestrel("pay", "--json", "--node", devnet.validators.join(), "--key", `${devnet.dir}/keys/account-0.key`, "--to", shop, "--amount", "1", "--new-payees");
   await page.waitForFunction((text) => ![text, "Shop unknown"].includes(document.querySelector("#shop").textContent), before);
 });
 

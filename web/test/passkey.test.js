@@ -53,7 +53,7 @@ async function pay(amount, outcome) {
 test("a passkey is an account's first key, also on a later visit", async () => {
   await page.click("#create");
   const address = await page.locator("#address", { hasText: "0x" }).textContent();
-  await command("pay", "--key", `${devnet.dir}/keys/account-0.key`, "--to", address, "--amount", "20");
+  await command("pay", "--key", `${devnet.dir}/keys/account-0.key`, "--to", address, "--amount", "20", "--new-payees");
   await pay("3.50", /^Paid 3.50/);
   await page.reload();
   await pay("1.25", /^Paid 1.25/);
