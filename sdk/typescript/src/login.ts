@@ -14,7 +14,7 @@ const PERIOD_SECONDS = 6 * 3600;
 /** A payment's body follows its chain id and its lane. */
 const BODY_AT = 33;
 /** The tables whose keys begin with an account: standings, payouts, keyrings, keys, origins, freezes, codes' fences and refunds. */
-const BY_ACCOUNT = /^0x(?:00|05|07|08|09|0a|0c|0f|14|15|1e|1f)([0-9a-f]{40})/;
+const BY_ACCOUNT = /^0x(?:00|05|08|09|0a|0c|0f|14|15|1e|1f)([0-9a-f]{40})/;
 
 /** Reports whether a node or an index would not answer, for lack of the right key or token. That says nothing of the account. */
 export const isForbidden = (failure: unknown): boolean =>
