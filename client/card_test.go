@@ -251,6 +251,7 @@ func TestASecondCardOfTheAccountLeavesTheFirstToBePaid(t *testing.T) {
 		c.card, _ = simcard.New(secret, c.key.Address())
 		c.take(till, request)
 		till.Close()
+		time.Sleep(time.Second) // A send that is still on its way is lost too.
 		c.Nodes[0].Intercept(c.Accept)
 		c.open()
 		first := <-c.events
