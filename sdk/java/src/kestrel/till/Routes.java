@@ -9,6 +9,7 @@ import java.net.ProxySelector;
 import java.net.Socket;
 import java.net.SocketAddress;
 import java.net.URI;
+import java.net.URL;
 import java.util.HashMap;
 import java.util.Map;
 import javax.net.ssl.HttpsURLConnection;
@@ -37,7 +38,9 @@ class Routes {
     if (uri.getScheme().equalsIgnoreCase("http")) { // Every server must take a request in the form that a proxy gets.
       InetAddress nameless = InetAddress.getByAddress(all[route].getAddress()); // The JDK would look a name up again.
       Proxy server = new Proxy(Proxy.Type.HTTP, new InetSocketAddress(nameless, uri.getPort() < 0 ? 80 : uri.getPort()));
-      return (HttpURLConnection) uri.toURL().openConnection(server);
+      URL url = uri.toURL();
+      String file = url.getPath().isEmpty() ? "/" + url.getFile() : url.getFile();
+      return (HttpURLConnection) URI.create("http://" + url.getAuthority() + file).toURL().openConnection(server);
     }
     HttpsURLConnection connection = (HttpsURLConnection) uri.toURL().openConnection();
     connection.setSSLSocketFactory(factoryFor(all[route], connection.getSSLSocketFactory()));

@@ -145,14 +145,9 @@ final class DevnetTest {
     store.save(damaged, Bytes.utf8("{"));
     till = open(new HttpTransport(null));
     TapEvent unreadable = Devnet.next(events);
-    boolean expiredFirst = unreadable.id.equals(dead.id());
-    if (expiredFirst) {
-      same(unreadable.toString(), "EXPIRED");
-      unreadable = Devnet.next(events);
-    }
     holds(unreadable.id.equals(damaged) && unreadable.kind == TapEvent.Kind.UNDECIDED && store.load().containsKey(damaged), unreadable);
     store.delete(damaged);
-    if (!expiredFirst) same(settle(dead), "EXPIRED");
+    same(settle(dead), "EXPIRED");
   }
 
   private void neverSendsADeniedTapAgain() throws Exception {

@@ -52,7 +52,11 @@ final class FakeChain implements Loop {
   private long now, order;
 
   FakeChain(int count) {
-    nodes = new Nodes(this, count, Tests.network().chain, Ed25519.PORTABLE);
+    this(count, Tests.network().chain);
+  }
+
+  FakeChain(int count, byte[] chain) {
+    nodes = new Nodes(this, count, chain, Ed25519.PORTABLE);
     nodes.network = Tests.network();
   }
 

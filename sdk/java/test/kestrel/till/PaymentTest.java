@@ -220,9 +220,9 @@ final class PaymentTest {
     }
   }
 
-  /** Each of the two nodes serves a genesis, and is current. */
+  /** Each of the two nodes serves a genesis, and is current. The second's is the till's chain. */
   private static FakeChain connect(Json... served) {
-    FakeChain chain = new FakeChain(2);
+    FakeChain chain = new FakeChain(2, new Genesis(served[1]).chain);
     chain.nodes.network = null;
     chain.serve = () -> new ArrayList<>(chain.open).forEach(call -> {
       if (call.method.equals("kestrel_network")) call.answer("genesis", served[call.node]);
@@ -239,6 +239,12 @@ final class PaymentTest {
     same(chain.nodes.sighting.slotMillis, 1000L);
     same(chain.nodes.advisor.best(-1), 1);
     new PaymentTest().refuse("wrong_chain").answer().answer("genesis", ours).accept().prove(PAID, 1, Level.FINAL).told("PAID FINAL");
+  }
+
+  static void testANodeThatHidesTheVersionDoesNotChooseIt() {
+    Json whole = Tests.V5.get("record_limit").get("genesis");
+    FakeChain chain = connect(Json.parse(whole.toString().replaceFirst("\"protocol\":5,", "")), whole);
+    same(chain.nodes.network.latest().protocol, 5L);
   }
 
   static void testASuccessorAtTheOldUrlShowsTheEnd() {

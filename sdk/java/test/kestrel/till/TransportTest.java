@@ -59,7 +59,7 @@ final class TransportTest {
         }
       });
       String host = "localhost:" + refusing.getLocalPort();
-      for (int call = 0; call < 2; call++) same(Bytes.text(transport.post(scheme + "://" + host + "/", Bytes.NONE, 120_000)), "{" + host);
+      for (int call = 0; call < 2; call++) same(Bytes.text(transport.post(scheme + "://" + host, Bytes.NONE, 120_000)), "{" + host);
     } finally {
       server.stop(0);
     }
