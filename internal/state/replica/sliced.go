@@ -29,9 +29,7 @@ type Sliced struct {
 	// mu guards what is derived from the receipts. The writer changes that before it publishes them.
 	mu      sync.RWMutex
 	members members
-	settled map[chain.ID]place
-	// closers has the purchases that have paid or cancelled a request, under the key of the ledger's record of that.
-	closers map[chain.RecordKey]chain.ID
+	index   slicedIndex
 }
 
 // Cut returns what the node holds of a partial block. It fails as Frame does, and with ErrNotFound if that has been revoked.
@@ -152,7 +150,7 @@ func (s *Sliced) CheckParents(chain.ID, chain.Slot) error { return nil }
 // find returns where the view settles a purchase, or nil.
 func (s *Sliced) find(v *view, id chain.ID) (_ *slicing.Cut, n int, _ error) {
 	s.mu.RLock()
-	at, found := s.settled[id]
+	at, found := s.index.place(id)
 	s.mu.RUnlock()
 	if !found || at.seq() > v.shown {
 		return nil, 0, nil
@@ -180,21 +178,10 @@ func (s *Sliced) Cancellation(request *chain.Request, level chain.Level) chain.I
 func (s *Sliced) closer(key chain.RecordKey, level chain.Level) (_ chain.ID, seq uint64) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	if id, found := s.closers[key]; found && s.settled[id].seq() <= s.Tip(level).Seq {
-		return id, s.settled[id].seq()
+	if c, found := s.index.closer(key); found && c.seq <= s.Tip(level).Seq {
+		return c.id, c.seq
 	}
 	return chain.ID{}, 0
-}
-
-// closes returns the key under which a receipt belongs in Sliced.closers, if it does.
-func closes(r *chain.Receipt) (chain.RecordKey, bool) {
-	if request, ok := r.Cancels(); ok {
-		return request.CancelKey(), r.Outcome == chain.Paid
-	}
-	if request, ok := r.PaidRequest(); ok && request.IsLasting() {
-		return request.RecordKey(), true
-	}
-	return chain.RecordKey{}, false
 }
 
 // KeysVersion rises whenever an account may have changed its keys, or have come or gone. It misses changes while the account is outside the slices.
@@ -219,14 +206,9 @@ func (s *Sliced) remember(cut *slicing.Cut) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.members.apply(cut)
+	s.index.add(&cut.Header, cut.Receipts)
 	for n := range cut.Receipts {
-		r := &cut.Receipts[n]
-		if s.noteKeys(r); r.Outcome.Settles() {
-			s.settled[r.ID] = placeOf(cut.Header.Seq, uint32(n))
-		}
-		if key, ok := closes(r); ok && s.closers[key] == (chain.ID{}) {
-			s.closers[key] = r.ID
-		}
+		s.noteKeys(&cut.Receipts[n])
 	}
 }
 
@@ -235,14 +217,8 @@ func (s *Sliced) forget(cut *slicing.Cut) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.members.undo(cut.Header.Seq)
+	s.index.remove(cut.Receipts)
 	for n := range cut.Receipts {
-		r := &cut.Receipts[n]
-		if s.noteKeys(r); !r.Outcome.Settles() {
-			continue
-		}
-		delete(s.settled, r.ID)
-		if key, ok := closes(r); ok && s.closers[key] == r.ID {
-			delete(s.closers, key)
-		}
+		s.noteKeys(&cut.Receipts[n])
 	}
 }

@@ -98,7 +98,7 @@ func (s *Sliced) Covers(account chain.Address, from chain.Slot) bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	m := &s.members
-	if m.roster == nil || from <= m.base.Slot {
+	if m.roster == nil || from <= max(m.base.Slot, s.index.forgotten) {
 		return false
 	}
 	crossings := m.crossings[account]

@@ -134,7 +134,9 @@ func (w *SlicedWriter) startAt(b *SlicedStart) {
 	base := &b.Anchor.Headers[0]
 	w.mu.Lock()
 	w.members.begin(base, b.Roster)
-	w.settled, w.closers = map[chain.ID]place{}, map[chain.RecordKey]chain.ID{}
+	if w.index = newSlicedIndex(smallGeneration); len(w.Slices) > FewSlices {
+		w.index.most = largeGeneration
+	}
 	for i := range w.keyVersions {
 		w.keyVersions[i].Add(1)
 	}
@@ -227,8 +229,7 @@ func (w *SlicedWriter) Prune() {
 	}
 	w.mu.Lock()
 	homes := w.members.cut(&anchor.Headers[0], w.Slices)
-	maps.DeleteFunc(w.closers, func(_ chain.RecordKey, id chain.ID) bool { return w.settled[id].seq() < first.Seq })
-	maps.DeleteFunc(w.settled, func(_ chain.ID, at place) bool { return at.seq() < first.Seq })
+	w.index.prune(first.Seq)
 	w.mu.Unlock()
 	w.draft.history = w.draft.history.cut(first)
 	w.publish()
