@@ -64,6 +64,7 @@ func (c *Client) follow(ctx context.Context, params api.SubscribeParams, asks bo
 			}
 			if hasCode(err, api.CodePruned) { // A node of another home leaves a larger gap than any.
 				f.poll.Unable(f.Node, math.MaxUint64, uptime())
+				f.lookout.Lacks(f.Node, uptime())
 			} else if !errors.Is(err, errNoSequel) && !errors.Is(err, errNothingNewer) {
 				f.poll.Failed(f.Node)
 			}

@@ -76,11 +76,13 @@ type Lookout struct {
 	// The latest rest lasts so long, and ends at restUntil.
 	rest, restUntil time.Duration
 	halt            halt
+	// lacksUntil says until when each node counts as one that does not hold the subscription's accounts.
+	lacksUntil map[int]time.Duration
 }
 
 // NewLookout returns the lookout of a subscriber with so many nodes.
 func NewLookout(nodes int, quiet bool) *Lookout {
-	return &Lookout{Standby: newStandby(nodes, quiet), others: candidates{nodes: nodes}}
+	return &Lookout{Standby: newStandby(nodes, quiet), others: candidates{nodes: nodes}, lacksUntil: map[int]time.Duration{}}
 }
 
 // Opened begins a visit to a node that had reached the seq head.
@@ -111,6 +113,9 @@ func (l *Lookout) GaveUp() {
 		l.doublings = min(l.doublings+1, mostDoublings)
 	}
 }
+
+// Lacks notes that a node does not hold the subscription's accounts. Its status and its standby do not show that, so for a time only a silence leads there.
+func (l *Lookout) Lacks(node int, now time.Duration) { l.lacksUntil[node] = now + longestRest }
 
 // Arriving notes when bytes last came of an event that is slow to arrive.
 func (l *Lookout) Arriving(at time.Duration) { l.arrivingAt = at }
@@ -197,7 +202,7 @@ func (l *Lookout) Prefers(node int, asOf api.AsOf, now time.Duration) bool {
 	}
 	l.others.unanswered = 0
 	switch {
-	case l.Stays(now):
+	case l.Stays(now), now < l.lacksUntil[node] && now-max(l.heardAt, l.arrivingAt) < l.Stretch(firstLook):
 		return false
 	case asOf.Stale:
 		if node != 0 || !l.starvesHome(asOf.Seq, now) && !l.losesGround(asOf.Seq, now) {
@@ -228,7 +233,7 @@ func (l *Lookout) Prefers(node int, asOf api.AsOf, now time.Duration) bool {
 // The node is not to blame for an event whose bytes are arriving, or that has been too slow at another node too.
 func (l *Lookout) Outrun(now time.Duration) (node int, outrun bool) {
 	s := &l.Standby
-	if s.reckon(now); l.Stays(now) || l.doublings > 0 || l.arrivingAt > l.heardAt && now-l.arrivingAt < firstLook {
+	if s.reckon(now); l.Stays(now) || now < l.lacksUntil[s.other.node] || l.doublings > 0 || l.arrivingAt > l.heardAt && now-l.arrivingAt < firstLook {
 		s.late = 0
 	}
 	if outrun = s.outrun(now); outrun {

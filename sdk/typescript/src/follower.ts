@@ -95,6 +95,7 @@ export class Follower {
     if (failure instanceof SignerError || this.#refusals > 2 * this.tour.nodes.count) throw failure;
     if (failure instanceof RpcError && failure.reason === "pruned") {
       this.#poll.unable(this.tour.node, Infinity, performance.now()); // A node of another home leaves a larger gap than any.
+      this.#lookout.lacks(this.tour.node, performance.now());
     } else if (!(failure instanceof NoSequel)) this.#poll.failed(this.tour.node);
     await this.tour.recover(failure);
     if (this.tour.failures === 1) this.tour.node = this.#lookout.standby.ready ?? this.tour.node;

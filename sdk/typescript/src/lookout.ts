@@ -61,6 +61,8 @@ export class Lookout {
   #halt = new Halt();
 
   readonly #others: Candidates;
+  /** Until when each node counts as one that does not hold the subscription's accounts. */
+  readonly #lacksUntil = new Map<number, number>();
 
   /** Tells when the node is late, though not silent. */
   readonly standby: Standby;
@@ -99,6 +101,18 @@ export class Lookout {
   /** Notes that the visit has ended in silence. Once is no sign of a large event. */
   gaveUp(): void {
     if (!this.#fruitful) this.#doublings = Math.min(this.#doublings + 1, MOST_DOUBLINGS);
+  }
+
+  /**
+   * Notes that a node does not hold the subscription's accounts. Its status and its standby do not show that, so for a
+   * time only a silence leads there.
+   */
+  lacks(node: number, now: number): void {
+    this.#lacksUntil.set(node, now + LONGEST_REST_MS);
+  }
+
+  #isLacking(node: number, now: number): boolean {
+    return now < (this.#lacksUntil.get(node) ?? -Infinity);
   }
 
   /** Notes when bytes last came of an event that is slow to arrive. */
@@ -166,7 +180,8 @@ export class Lookout {
     if (this.#mayBeInShortHalt(now) && !stale && seq < this.#head + LEAD) this.#halt.noteLevel(node === this.#node);
     if (node === this.#node) return false;
     this.#others.unanswered = 0;
-    if (this.stays(now)) return false;
+    const served = now - Math.max(this.#heardAt, this.#arrivingAt) < this.stretch(FIRST_LOOK_MS);
+    if (this.stays(now) || (served && this.#isLacking(node, now))) return false;
     if (stale) {
       if (node !== 0 || !(this.#starvesHome(seq, now) || this.#losesGround(seq, now))) return false;
       this.#stayUntil = now + LONGEST_STAY_MS;
@@ -197,7 +212,8 @@ export class Lookout {
    */
   outrun(now: number): number | undefined {
     const arriving = this.#arrivingAt > this.#heardAt && now - this.#arrivingAt < FIRST_LOOK_MS;
-    const node = this.standby.outrun(this.stays(now) || this.#doublings > 0 || arriving, now);
+    const lacking = this.#isLacking(this.standby.node, now);
+    const node = this.standby.outrun(this.stays(now) || lacking || this.#doublings > 0 || arriving, now);
     if (node !== undefined) this.gaveUp();
     return node;
   }

@@ -125,6 +125,11 @@ export class Standby {
     return this.#other.isWell && this.#other.seq + LAG_LIMIT > this.#present.seq ? this.#other.node : undefined;
   }
 
+  /** The node at which it listens. */
+  get node(): number {
+    return this.#other.node;
+  }
+
   /** Takes note of one of the standby's events. */
   heard(event: Told, now: number): void {
     this.#reckon(now);
