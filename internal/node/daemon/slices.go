@@ -13,7 +13,7 @@ const validatorsChildren, readersChildren = 16, 4096
 // SliceFeed returns the server that feeds this node's sliced children.
 func (d *Shell) SliceFeed(role api.Role, feed *replica.Feed, source slicefeed.Source) *slicefeed.Server {
 	config := slicefeed.Config{
-		Replica: d.chain, Feed: feed, Source: source, Children: readersChildren, Metrics: d.Metrics,
+		Replica: d.chain, Feed: feed, Source: source, Children: readersChildren, Metrics: d.Metrics, Hub: role == api.RoleSliced,
 		Allows: func(remote string) bool { return relay.Allows(d.settings.RelayTo, remote) },
 	}
 	if role == api.RoleValidator {

@@ -28,7 +28,7 @@ func (c *call) balance(p *balanceParams) *api.Error {
 	}
 	if c.server.Sliced != nil {
 		p.BalanceParams.Account = *p.Account
-		return c.askParent(upwardCall{params: &p.BalanceParams})
+		return c.askParent(upwardCall{params: &p.BalanceParams, extra: addedProof(p.Proof, level == chain.Final)})
 	}
 	return c.notBefore(p.NotBefore, level, func() *api.Error {
 		standing, amount, position := c.server.full.Standing(*p.Account, level)

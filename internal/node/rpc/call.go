@@ -14,6 +14,7 @@ import (
 	"kestrel/chain"
 	"kestrel/internal/limit"
 	"kestrel/internal/node/encode"
+	"kestrel/internal/node/slicefeed"
 )
 
 // An origin is where a message came from, and where its response goes.
@@ -58,6 +59,8 @@ type call struct {
 	answered func()
 	// loggedIn says that it has shown a login with a good signature, so that the ledger decides what it may read.
 	loggedIn bool
+	// disclosure is set if a limited viewer's parameters were judged, and judges them again.
+	disclosure func() *api.Error
 	// permit is set for a limited viewer's subscription, and says whether it may go on.
 	permit func() *api.Error
 	// bulky says that its response is worth compressing.
@@ -315,17 +318,25 @@ func (c *call) invalidParams(err error) *api.Error {
 // detach finishes the call on a goroutine of its own, so that the connection's
 // other calls need not wait. The work's context ends after the patience.
 func (c *call) detach(patience time.Duration, work func(context.Context) *api.Error) *api.Error {
-	if !c.caller.source.detached.tryAcquire(c, c.server.detached) {
+	return c.detachIn(c.server.detached, &c.caller.source.detached, patience, work)
+}
+
+// detachIn is detach with one of some places, of which the call's source holds so many.
+func (c *call) detachIn(places limit.Semaphore, held *heldPermits, patience time.Duration, work func(context.Context) *api.Error) *api.Error {
+	if !held.tryAcquire(c, places) {
 		return api.Errorf(api.CodeOverloaded, "too many calls are already waiting for this node").After(retryHint)
 	}
 	c.waited = true
 	c.server.running.start(func() {
 		ctx, cancel := context.WithTimeout(c.server.stopping, patience)
 		defer cancel()
+		if c.session != nil && c.session.hops > 0 {
+			ctx = slicefeed.WithHops(ctx, c.session.hops)
+		}
 		if err := work(ctx); err != nil {
 			c.fail(err)
 		}
-		c.caller.source.detached.release(c.server.detached)
+		held.release(places)
 	})
 	return nil
 }

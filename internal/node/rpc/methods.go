@@ -177,6 +177,9 @@ func (c *call) notBefore(seq uint64, level chain.Level, then func() *api.Error) 
 		if c.look(); !arrived || c.lockInDoubt() {
 			return api.Errorf(api.CodeBehind, "partial block %d is not %v at this node", seq, level).After(retryHint)
 		}
+		if refusal := c.authorizeAgain(); refusal != nil {
+			return refusal
+		}
 		return then()
 	})
 }

@@ -72,7 +72,7 @@ func (c *call) payment(p *api.PaymentParams) *api.Error {
 		return api.Errorf(api.CodeInvalidParams, "params/id: no payment has such an id. If it is the hash of an Ethereum transaction, give it as transaction")
 	}
 	if c.chargeFor(&q); c.server.lacksPayment(&q) {
-		return c.askParent(upwardCall{params: p, wait: q.timeout(), afterEnd: p.AfterEnd})
+		return c.paymentFromParent(p, q)
 	}
 	if c.health.ended {
 		return c.ask(q)

@@ -101,9 +101,17 @@ func needsAllAccounts(c *call) *api.Error {
 // asking decodes the parameters for a rule, and leaves that very value for the handler.
 func asking[P any](rule func(*call, *P) *api.Error) disclosure {
 	return named(func(c *call, params *P) *api.Error {
-		c.parsed = params
-		return rule(c, params)
+		c.parsed, c.disclosure = params, func() *api.Error { return rule(c, params) }
+		return c.disclosure()
 	})
+}
+
+// authorizeAgain is for a call that has waited, and so reads a later state than the one which let it in. That may have revoked its key.
+func (c *call) authorizeAgain() *api.Error {
+	if c.disclosure == nil {
+		return nil
+	}
+	return c.disclosure()
 }
 
 func (c *call) mayReadBalance(p *balanceParams) *api.Error {

@@ -54,6 +54,8 @@ func replyWhenProven[Answer any](c *call, pending pendingProof[Answer], asOf fun
 			return api.Errorf(api.CodeBehind, "no certified state root reached this node in time")
 		} else if err != nil {
 			return c.unreadable(err)
+		} else if refusal := c.authorizeAgain(); refusal != nil {
+			return refusal
 		}
 		*asOf(&proven) = c.asOf(asOf(&proven).Position)
 		return c.reply(proven)

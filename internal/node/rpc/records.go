@@ -27,7 +27,7 @@ func (c *call) records(p *api.RecordsParams) *api.Error {
 	}
 	c.charge(len(p.Keys) / keysPerCall)
 	if c.server.Sliced != nil {
-		return c.askParent(upwardCall{params: p})
+		return c.askParent(upwardCall{params: p, extra: addedProof(p.Proof, level == chain.Final && len(p.Keys) == 1)})
 	}
 	return c.notBefore(p.NotBefore, level, func() *api.Error {
 		records, position := c.server.full.Records(p.Keys, level)

@@ -34,7 +34,7 @@ func (c *call) paymentRequest(p *api.RequestParams) *api.Error {
 	}
 	q := question{timeoutMS: p.TimeoutMS}
 	r := &requestCall{call: c, params: p, search: c.server.requests.Search(p.Request, p.Declines), deadline: time.Now().Add(q.timeout())}
-	if c.server.lacksRequest(&p.Request) {
+	if c.lacksRequest(&p.Request) {
 		return r.passUp()
 	}
 	if r.search.IsOld() {
@@ -55,7 +55,7 @@ func (r *requestCall) answerOrWait(ctx context.Context) *api.Error {
 		return refusal
 	}
 	result, err := r.searchIn(ctx, kept)
-	if r.server.lacksRequest(&r.params.Request) { // Its payee has moved meanwhile.
+	if r.lacksRequest(&r.params.Request) { // Its payee has moved meanwhile.
 		return r.passUp()
 	} else if err != nil && ctx.Err() != nil {
 		return api.Errorf(api.CodeOverloaded, "this node is still reading the blocks of the request's lifetime").After(retryHint)
@@ -117,7 +117,7 @@ func (r *requestCall) wait() *api.Error {
 	if err := r.server.room.reserve(r.call); err != nil {
 		return err
 	}
-	leaves := func() bool { return r.abandoned() || r.server.lacksRequest(&r.params.Request) }
+	leaves := func() bool { return r.abandoned() || r.lacksRequest(&r.params.Request) }
 	r.server.tills.Add(requests.Wait{Search: r.search, Deadline: r.deadline, Abandoned: leaves, Wake: r.wake})
 	return nil
 }

@@ -88,8 +88,7 @@ func (c *call) offer(payment *chain.Payment, p *api.SendParams) *api.Error {
 // chargeForSend is chargeFor, but a send that has expired pays as the question that it is, and only while its connection has time for one.
 // A gateway that has fallen behind could otherwise get rid of those more slowly than new ones expire, and never catch up.
 func (c *call) chargeForSend(q *question) *api.Error {
-	expiry := q.id.Expiry()
-	if expiry == chain.Never || expiry.LastSlot() > c.server.Replica.Tip(chain.Final).Slot {
+	if !c.server.hasExpired(q.id) {
 		c.chargeFor(q)
 		return nil
 	}

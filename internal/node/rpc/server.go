@@ -50,7 +50,9 @@ type server struct {
 	floods *limit.TimeShare
 	// detached has a token for each call that has a goroutine of its own.
 	detached limit.Semaphore
-	running  tasks
+	// upwardWaits has one in place of that for each wait that a parent holds, so that those cannot keep sends and questions out.
+	upwardWaits limit.Semaphore
+	running     tasks
 	// These are the node's side of a share.
 	largeRequests, spareRequests, blocks, proofs, paths, bodies limit.Semaphore
 	// verifying is held to read and verify an end or a handover. Anyone may send those, and must not get every core for it.
@@ -107,6 +109,7 @@ func newServer(ctx context.Context, c Config) *server {
 	s.largeRequests, s.spareRequests, s.blocks = make(limit.Semaphore, mostLargeRequests), make(limit.Semaphore, spareLargeRequests), limit.PerProcessors(2)
 	s.proofs, s.paths, s.bodies = limit.PerProcessors(2), make(limit.Semaphore, mostPaths), make(limit.Semaphore, mostBodies)
 	s.sends.Now, s.sends.Final = s.slot, func() chain.Slot { return s.Replica.Tip(chain.Final).Slot }
+	s.upwardWaits = make(limit.Semaphore, mostDetached)
 	s.floods = newFloodShare(c.Role)
 	s.sealWaits.arrived = make(chan struct{}, 1)
 	s.backlogs.Limit = int64(c.Limits.TotalBacklogBytes)

@@ -16,15 +16,19 @@ import (
 // Parents answers what a sliced node cannot.
 type Parents interface {
 	// Ask takes a pointer to a method's parameters, and returns the whole result, as_of included. It has checked all that has a proof.
-	Ask(ctx context.Context, params any) (result any, _ *api.Error)
+	// The wait takes the place of a question's timeout_ms.
+	Ask(ctx context.Context, params any, wait time.Duration) (result any, _ *api.Error)
 	// Keys returns those of an account, as the provisional chain stands. It never waits, and fails with api.CodePruned if the node cannot know them.
 	Keys(account chain.Address) (chain.View, *api.Error)
 }
 
+// GovernanceParams stands for kestrel_governance, which has no parameters.
+type GovernanceParams struct{}
+
 // slicedMethods replaces the methods that need a ledger throughout. Their costs and conditions stay.
 var slicedMethods = map[string]func(*call) *api.Error{
 	api.MethodSend:       named((*call).sendUp),
-	api.MethodGovernance: (*call).needsFullNode,
+	api.MethodGovernance: named((*call).governanceFromParent),
 	api.MethodAct:        (*call).needsFullNode,
 	api.MethodEvidence:   (*call).needsFullNode,
 	"eth_subscribe":      (*call).needsFullNode,
@@ -45,6 +49,10 @@ func (s *server) method(name string) (m method, known bool) {
 
 func (c *call) needsFullNode() *api.Error {
 	return api.Errorf(api.CodePruned, "this node follows only some accounts: ask a full node for %s", c.Method)
+}
+
+func (c *call) governanceFromParent(p *GovernanceParams) *api.Error {
+	return c.askParent(upwardCall{params: p, forensic: true})
 }
 
 // checkReader returns why a key may not read an account. A sliced node refuses in one way for every reason, so that a stranger cannot tell its members by that.
@@ -78,16 +86,59 @@ func (s *server) lacksPayment(q *question) bool {
 	return err != nil || known.Receipt == nil && !known.Revoked || s.ended() != nil
 }
 
+// paymentFromParent hands the question to a parent, and takes it back if the node's own slices come to settle it.
+func (c *call) paymentFromParent(p *api.PaymentParams, q question) *api.Error {
+	up := upwardCall{params: p, afterEnd: p.AfterEnd}
+	if c.server.hasExpired(q.id) {
+		up.extra = proofCost // of its absence
+	}
+	if q.level == 0 || up.extra > 0 {
+		up.extra += proofCost
+	}
+	if q.level != 0 {
+		up.wait, up.waits = q.timeout(), true
+		up.own = &ownAnswer{
+			isThere: func() bool {
+				known, err := c.server.Sliced.PaymentSince(q.shown, q.id, 0, false)
+				settles := known.Revoked || known.Receipt != nil && known.State.Level() >= q.level
+				return err == nil && settles && known.AsOf.Seq >= p.NotBefore && c.server.ended() == nil
+			},
+			give: func() *api.Error {
+				last := q
+				last.timeoutMS = 1
+				return c.ask(last)
+			},
+		}
+	}
+	return c.askParent(up)
+}
+
+// hasExpired reports whether a final block is past a purchase's expiry.
+func (s *server) hasExpired(id chain.ID) bool {
+	return id.Expiry() != chain.Never && id.Expiry().LastSlot() <= s.Replica.Tip(chain.Final).Slot
+}
+
 // lacksRequest reports whether this is a sliced node that may miss an attempt to pay a request.
-func (s *server) lacksRequest(r *chain.Request) bool {
-	return s.Sliced != nil && (!s.Sliced.Covers(r.Payee, r.FirstSlot()) || s.ended() != nil)
+// A parent cannot prove that one without the mark has expired, so the node's own no would tell a stranger that its payee is a member.
+func (c *call) lacksRequest(r *chain.Request) bool {
+	s := c.server
+	if s.Sliced == nil {
+		return false
+	}
+	betrays := !r.Salt.MarksRequest() && !c.viewer.seesAll && (c.viewer.holder == nil || !c.viewer.holder.Covers(r.Payee))
+	return betrays || !s.Sliced.Covers(r.Payee, r.FirstSlot()) || s.ended() != nil
 }
 
 // passUp hands the rest of the wait to a parent.
 func (r *requestCall) passUp() *api.Error {
-	params, left := *r.params, max(time.Until(r.deadline), time.Millisecond)
-	params.TimeoutMS = int(left.Milliseconds())
-	return r.askParent(upwardCall{params: &params, wait: left, afterEnd: params.AfterEnd})
+	up := upwardCall{params: r.params, wait: max(time.Until(r.deadline), time.Millisecond), waits: r.params.Wait != 0, afterEnd: r.params.AfterEnd}
+	if !up.waits {
+		up.extra = proofCost
+	}
+	if r.search.IsOld() { // It counts twice, or one caller could use up a token with the same rate as its own.
+		up.extra = 2 * (bodiesCost + proofCost)
+	}
+	return r.askParent(up)
 }
 
 // coverage returns nil on a full node. On a sliced one it returns the check that a partial block has all the receipts which a subscription wants.

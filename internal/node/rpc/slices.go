@@ -6,6 +6,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/node/slicefeed"
 	"kestrel/internal/state/slicing"
 )
 
@@ -27,7 +28,7 @@ func (s *server) serveSlices(w http.ResponseWriter, r *http.Request) {
 	connection.adopted.Store(true)
 	defer connection.adopted.Store(false)
 	as.seesAll = as.seesAll || s.Access.OpenToFollowers
-	if s.Slices.Serve(w, r, &from.backlogs, as.mayFollow) {
+	if s.Slices.Serve(w, r, slicefeed.Share{Backlogs: &from.backlogs, History: from.source.feedHistory}, as.mayFollow) {
 		s.connections.leave(connection)
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/internal/limit"
+	"kestrel/internal/node/slicefeed"
 	"kestrel/internal/node/stream"
 	"kestrel/internal/transport/socket"
 )
@@ -41,13 +42,15 @@ type source struct {
 	// These bound what it does at once. serving is for batches and large messages.
 	serving, largeRequests, spareRequest, blocks, proofs, paths, bodies limit.Semaphore
 	// These are its parts of the node's places for calls that have a goroutine.
-	detached, ethereumCalls heldPermits
+	detached, upwardWaits, ethereumCalls heldPermits
 	// turns is for its connections, while they are a crowd.
 	turns *limit.Turns
 	// woken is for its waits on payment requests, which may all need another look at once.
 	woken limit.Workers[*caller]
 	// catchUp is for its subscriptions, while they read a backlog.
 	catchUp stream.Share
+	// feedHistory is the same for its sliced nodes.
+	feedHistory limit.Semaphore
 
 	// These change only under the lock of its owner: the server's connections, or for a token its guard.
 	connections atomic.Int64
@@ -74,7 +77,7 @@ func newSource(l sourceLimits, backlogs *socket.Budget) *source {
 		turns: limit.NewTurns(fewConnections), serving: limit.PerProcessors(2), blocks: limit.PerProcessors(2), proofs: limit.PerProcessors(4),
 		largeRequests: make(limit.Semaphore, mostLargeRequestsOfOne), spareRequest: make(limit.Semaphore, 1),
 		paths: make(limit.Semaphore, mostPathsOfOne), bodies: make(limit.Semaphore, mostBodiesOfOne),
-		badSignatures: limit.NewOffences(l.badSignatures), catchUp: stream.NewShare(),
+		badSignatures: limit.NewOffences(l.badSignatures), catchUp: stream.NewShare(), feedHistory: slicefeed.NewHistoryTurns(),
 		woken: limit.Workers[*caller]{Most: max(runtime.GOMAXPROCS(0)/2, 2)},
 	}
 }

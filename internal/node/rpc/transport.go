@@ -11,6 +11,7 @@ import (
 	"kestrel/api"
 	"kestrel/api/compact"
 	"kestrel/internal/limit"
+	"kestrel/internal/node/slicefeed"
 	"kestrel/internal/node/stream"
 	"kestrel/internal/transport/socket"
 )
@@ -133,6 +134,8 @@ type session struct {
 	version    clientVersion
 	// deflates says that the client takes compressed responses.
 	deflates bool
+	// hops is through how many sliced nodes its calls have come.
+	hops int
 }
 
 // awaitRoom keeps the node from reading more from a client that does not read its answers. It reports whether to go on.
@@ -164,6 +167,7 @@ func (s *server) serveSocket(w http.ResponseWriter, r *http.Request) {
 	}
 	session.subscriber.Compact = opened.Binary() && strings.Contains(offered, compact.EventsSubprotocol)
 	session.deflates = strings.Contains(offered, compact.DeflateSubprotocol)
+	session.hops = slicefeed.HopsOf(r)
 	greeting := api.GreetingOf(offered)
 	viewer := s.guard.viewerOf(r)
 	// Returning frees the request, and the deep stack that parsed it.

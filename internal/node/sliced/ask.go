@@ -8,78 +8,127 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
-	"kestrel/client"
-	"kestrel/internal/protocol/tree"
 	"kestrel/internal/wait"
 )
 
-// silentAfter is how long a parent's feed may say nothing, before the questions that wait there go to another.
-const silentAfter = 3 * tree.Heartbeat
+// answerPatience is how long a parent has for a question beyond its wait, if there is another to ask.
+const answerPatience = 2500 * time.Millisecond
 
-// Ask implements rpc.Parents. A question goes from parent to parent until one has answered. A send goes on only from one that
-// has surely refused it: the next one's refusal or verdict would say nothing of the copy that the first may still pass on.
-func (n *node) Ask(ctx context.Context, params any) (any, *api.Error) {
+// Ask implements rpc.Parents.
+func (n *node) Ask(ctx context.Context, params any, wait time.Duration) (any, *api.Error) {
 	_, isSend := params.(*api.SendParams)
-	return askInTurn(ctx, n, isSend, func(ctx context.Context, q *question) (any, error) { return q.ask(ctx, params) })
+	return askInTurn(ctx, n, inquiry[any]{
+		isSend: isSend, wait: wait, ask: func(ctx context.Context, q *question) (any, error) { return q.ask(ctx, params) },
+		isWeak: func(answer any, q *question) bool { return q.othersKeepUp && isStale(answer) },
+	})
+}
+
+// isStale reports whether a parent that keeps up might have said more.
+func isStale(answer any) bool {
+	switch a := answer.(type) {
+	case *api.Payment:
+		return a.State == api.StateUnknown
+	case *api.Balance:
+		return a.AsOf.Stale
+	case *api.Balances:
+		return a.AsOf.Stale
+	case *api.Records:
+		return a.AsOf.Stale
+	case *api.Governance:
+		return a.AsOf.Stale
+	}
+	return false
 }
 
 // kept is as in rpc.Config.
 func (n *node) kept(ctx context.Context, seq uint64, top *chain.Header) (*chain.Ancestor, *api.Error) {
-	return askInTurn(ctx, n, false, func(ctx context.Context, q *question) (*chain.Ancestor, error) { return q.kept(ctx, seq, top) })
+	return askInTurn(ctx, n, inquiry[*chain.Ancestor]{
+		ask:    func(ctx context.Context, q *question) (*chain.Ancestor, error) { return q.kept(ctx, seq, top) },
+		isWeak: func(path *chain.Ancestor, q *question) bool { return q.hasOthers && path == nil },
+	})
 }
 
-func askInTurn[Answer any](ctx context.Context, n *node, isSend bool, ask func(context.Context, *question) (Answer, error)) (none Answer, refusal *api.Error) {
+// An inquiry is one call, for whichever parent will answer it.
+type inquiry[Answer any] struct {
+	isSend bool
+	// wait is how long the parents may wait in all.
+	wait time.Duration
+	ask  func(context.Context, *question) (Answer, error)
+	// isWeak reports whether an answer should stand only if no other parent has a better one.
+	isWeak func(Answer, *question) bool
+}
+
+// goesOnAfter reports whether to ask the next parent. A send goes on only from one that has surely refused it: the next one's refusal
+// or verdict would say nothing of the copy that the first may still pass on. Nor does it from an overloaded lane, which is the same for all.
+func (i *inquiry[Answer]) goesOnAfter(refusal *api.Error) bool {
+	elsewhere := refusal.Data.Retry == api.RetryElsewhere || refusal.Code == api.CodeRateLimited
+	if i.isSend {
+		return elsewhere && refusal.Refused()
+	}
+	return elsewhere || refusal.Code == api.CodeOverloaded
+}
+
+func askInTurn[Answer any](ctx context.Context, n *node, i inquiry[Answer]) (none Answer, refusal *api.Error) {
 	refusal = api.Refusef(api.CodeCutOff, "this node reaches none of its parents")
-	for _, p := range n.inTurn() {
-		answer, err := askOne(ctx, n, p, ask)
-		if err == nil {
+	var weak *Answer
+	for parents, until := n.inTurn(), time.Now().Add(i.wait); len(parents) > 0; parents = parents[1:] {
+		p, q := parents[0], n.newQuestion()
+		q.hasOthers = !i.isSend && slices.ContainsFunc(parents[1:], func(other *parent) bool { return !other.isSilent() })
+		q.othersKeepUp = !i.isSend && slices.ContainsFunc(parents[1:], (*parent).keepsUp)
+		if i.wait > 0 {
+			q.wait = max(time.Until(until), time.Millisecond)
+		}
+		answer, err := askOne(ctx, n, p, q, i.ask)
+		if err == nil && !i.isWeak(answer, q) {
 			return answer, nil
+		} else if err == nil {
+			weak = &answer
+			continue
 		}
 		if told, ok := errors.AsType[lie](err); ok {
 			n.lied(p, told)
 		}
-		if refusal = explain(err); isSend && !refusal.Refused() || refusal.Data.Retry != api.RetryElsewhere || ctx.Err() != nil {
+		if refusal = explain(err); !i.goesOnAfter(refusal) || ctx.Err() != nil {
 			break
 		}
+	}
+	if weak != nil {
+		return *weak, nil
 	}
 	return none, refusal
 }
 
-// inTurn returns the parents that have not lately lied, with those that keep up first.
+// inTurn returns the parents that have not lately lied, the best first.
 func (n *node) inTurn() []*parent {
-	witness := n.outlook.Load().Upstream
-	rank := func(p *parent) int {
-		switch {
-		case !p.heard.Within(silentAfter):
-			return 2
-		case p.url != witness:
-			return 1
-		}
-		return 0
-	}
-	parents := slices.DeleteFunc(slices.Clone(n.parents), (*parent).isShunned)
-	ranks := map[*parent]int{}
+	parents, ranks := slices.DeleteFunc(slices.Clone(n.parents), (*parent).isShunned), map[*parent]int{}
 	for _, p := range parents {
-		ranks[p] = rank(p)
+		ranks[p] = p.rank(n.outlook.Load().Upstream)
 	}
 	slices.SortStableFunc(parents, func(a, b *parent) int { return ranks[a] - ranks[b] })
 	return parents
 }
 
-func askOne[Answer any](ctx context.Context, n *node, p *parent, ask func(context.Context, *question) (Answer, error)) (none Answer, _ error) {
-	ctx, cancel := context.WithCancel(ctx)
+func (n *node) newQuestion() *question {
+	return &question{chain: n.chain, current: func() bool { return !n.Health().Stale }, private: n.dialling.Token != ""}
+}
+
+func askOne[Answer any](ctx context.Context, n *node, p *parent, q *question, ask func(context.Context, *question) (Answer, error)) (none Answer, _ error) {
+	ctx, cancel := wait.WithCondition(ctx, silentAfter, p.isSilent)
 	defer cancel()
-	go func() {
+	if q.hasOthers {
+		ctx, cancel = context.WithTimeout(ctx, q.wait+answerPatience)
 		defer cancel()
-		for wait.For(ctx, silentAfter) && p.heard.Within(silentAfter) {
-		}
-	}()
-	conn, err := p.connection(ctx, n.dialling)
-	if err != nil {
-		return none, api.Refusef(api.CodeCutOff, "this node cannot reach its parent")
 	}
-	current := func() bool { return !n.Health().Stale }
-	return ask(ctx, &question{chain: n.chain, call: conn.Call, current: current, private: n.dialling.Token != ""})
+	l, refusal := p.connection(ctx, n.dialling)
+	if refusal != nil {
+		return none, refusal
+	}
+	q.call = l.call
+	answer, err := ask(ctx, q)
+	if errors.Is(err, context.DeadlineExceeded) {
+		p.failed.Note()
+	}
+	return answer, err
 }
 
 // explain returns what to tell a client of a parent's failure.
@@ -99,31 +148,4 @@ func explain(err error) *api.Error {
 		told.Data.Scope = api.ScopeSend
 	}
 	return &told
-}
-
-// connection returns the one on which the parent is asked. It is opened at the first question, since most nodes seldom have any.
-func (p *parent) connection(ctx context.Context, config client.Config) (*client.Conn, error) {
-	select {
-	case p.dialling <- struct{}{}:
-		defer func() { <-p.dialling }()
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-	if conn := p.conn.Load(); conn != nil && conn.Err() == nil {
-		return conn, nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
-	defer cancel()
-	conn, err := client.DialWith(ctx, p.url, config)
-	if err == nil {
-		p.conn.Store(conn)
-	}
-	return conn, err
-}
-
-// hangUp closes that connection, which may be as dead as the feed's.
-func (p *parent) hangUp() {
-	if conn := p.conn.Swap(nil); conn != nil {
-		conn.Close()
-	}
 }

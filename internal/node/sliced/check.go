@@ -1,6 +1,7 @@
 package sliced
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/node/rpc"
 	"kestrel/internal/state/replica"
 )
 
@@ -44,6 +46,10 @@ type question struct {
 	current func() bool
 	// private says that the node shows a token, which may not be allowed the proofs of the state.
 	private bool
+	// wait is what is left of the caller's, if it has one.
+	wait time.Duration
+	// hasOthers says that another parent can be asked, and othersKeepUp that this one need not wait while it is stale.
+	hasOthers, othersKeepUp bool
 	// shownFinal is the seq that the node called final when it was asked. It may have that from a quicker parent than this one.
 	shownFinal uint64
 }
@@ -54,9 +60,21 @@ func (q *question) ask(ctx context.Context, params any) (any, error) {
 	case *api.SendParams:
 		return q.send(ctx, *p)
 	case *api.PaymentParams:
-		return q.payment(ctx, *p)
+		asked := *p
+		asked.TimeoutMS, asked.WhileStale = int(q.wait.Milliseconds()), p.WhileStale && !q.othersKeepUp
+		return q.payment(ctx, asked)
 	case *api.RequestParams:
-		return q.request(ctx, *p)
+		asked := *p
+		asked.TimeoutMS = int(q.wait.Milliseconds())
+		return q.request(ctx, asked)
+	case *rpc.GovernanceParams:
+		var answer api.Governance
+		if err := q.call(ctx, api.MethodGovernance, nil, &answer); err != nil {
+			return nil, err
+		} else if answer.Governance == nil || slices.Contains(answer.Governance.Succession, nil) {
+			return nil, lief("the answer has no governance")
+		}
+		return &answer, q.date(ctx, &answer.AsOf)
 	case *api.AbsenceParams:
 		return q.absence(ctx, p)
 	case *api.BalanceParams:
@@ -84,8 +102,11 @@ func (q *question) dated(ctx context.Context, method string, params, result any,
 }
 
 // date makes a parent's as_of the node's own, once its chain has that position. A current answer never goes back on what the node has called final.
+// One from before the node's history is stale. A proof of absence may be so old, and holds all the same.
 func (q *question) date(ctx context.Context, asOf *api.AsOf) error {
-	if err := q.await(ctx, asOf.Position); err != nil {
+	if asOf.Seq+1 < q.chain.Tips().Oldest {
+		asOf.Stale = true
+	} else if err := q.await(ctx, asOf.Position); err != nil {
 		return err
 	}
 	asOf.Slow = false
@@ -211,7 +232,9 @@ func (q *question) request(ctx context.Context, p api.RequestParams) (*api.Payme
 
 func (q *question) checkCancellation(ctx context.Context, p *api.RequestParams, id chain.ID) error {
 	answer, err := q.payment(ctx, api.PaymentParams{ID: id, AfterEnd: p.AfterEnd})
-	if err != nil {
+	if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Code == api.CodePruned {
+		return q.checkCancellationsRecord(ctx, &p.Request, id)
+	} else if err != nil {
 		return err
 	}
 	if answer.State.Level() >= chain.Locked && answer.Receipt.Outcome == chain.Paid {
@@ -220,6 +243,18 @@ func (q *question) checkCancellation(ctx context.Context, p *api.RequestParams, 
 		}
 	}
 	return lief("%v has not cancelled the request", id)
+}
+
+// checkCancellationsRecord goes by the ledger's record, which outlasts the receipt.
+func (q *question) checkCancellationsRecord(ctx context.Context, request *chain.Request, id chain.ID) error {
+	answer, err := q.records(ctx, api.RecordsParams{Keys: []chain.RecordKey{request.CancelKey()}})
+	if err != nil {
+		return err
+	}
+	if record, found := answer.Find(request.CancelKey()); !found || !bytes.HasPrefix(record.Value, id[:]) { // The request may just have expired.
+		return api.Errorf(api.CodeBehind, "this node's parent calls the request cancelled, and has not proved that")
+	}
+	return nil
 }
 
 // checkState compares an answer with its proof, and then leaves out what the node cannot vouch for, or the client has not asked for.
@@ -291,9 +326,6 @@ func (q *question) absence(ctx context.Context, p *api.AbsenceParams) (*api.Abse
 	var answer api.Absence
 	if err := q.dated(ctx, api.MethodAbsence, p, &answer, &answer.AsOf); err != nil {
 		return nil, err
-	}
-	if q.chain.Ending().Base() != nil && len(answer.Proof.Anchor.Headers) > 0 {
-		return nil, lief("the proof of absence does not rest on the successor")
 	}
 	if network := q.chain.Network(); p.Request != nil {
 		return &answer, judgeProof(answer.Proof.VerifyRequest(network, *p.Request))

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"sync"
 	"time"
 
 	"kestrel/api"
@@ -16,7 +17,6 @@ import (
 	"kestrel/internal/protocol/fork"
 	"kestrel/internal/protocol/tree"
 	"kestrel/internal/state/replica"
-	"kestrel/internal/state/slicing"
 	"kestrel/internal/transport/socket"
 	"kestrel/internal/wait"
 )
@@ -29,14 +29,9 @@ const (
 	firstPause, longestPause = 50 * time.Millisecond, 2 * time.Second
 	// startBack is how much history a new node asks for. Each partial block costs its parent a few milliseconds.
 	startBack = uint64(10 * time.Second / chain.PartialInterval)
-	// gapPatience is how long the node waits for any parent to bring what it lacks, before it lets one skip that.
-	gapPatience = 3 * time.Second
 )
 
-var (
-	errGap    = errors.New("it lacks the history that this node needs, which another parent may have")
-	errSilent = fmt.Errorf("nothing has come from it for %v", deadAfter)
-)
+var errSilent = fmt.Errorf("nothing has come from it for %v", deadAfter)
 
 // follow takes one parent's feed until the context ends.
 func (n *node) follow(ctx context.Context, p *parent) {
@@ -46,6 +41,9 @@ func (n *node) follow(ctx context.Context, p *parent) {
 		err := n.takeFeed(ctx, p)
 		if ctx.Err() != nil {
 			return
+		}
+		if _, refused := errors.AsType[*api.Error](err); !refused && !errors.Is(err, errGap) && !errors.Is(err, replica.ErrUnprovenSnapshot) {
+			p.gap = gap{} // The link may have been down, and the other parents' with it.
 		}
 		if told, ok := errors.AsType[lie](err); ok {
 			n.lied(p, told)
@@ -63,11 +61,11 @@ func (n *node) follow(ctx context.Context, p *parent) {
 }
 
 // dial asks a parent for a feed.
-func (n *node) dial(ctx context.Context, p *parent, request slicefeed.Request) (*slicefeed.Conn, error) {
+func (n *node) dial(ctx context.Context, url string, request slicefeed.Request) (*slicefeed.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, deadAfter)
 	defer cancel()
 	request.Chain = n.chain.Network().ID
-	return slicefeed.Dial(ctx, n.dialling.DialContext, p.url, socket.Credentials{TLS: n.dialling.TLS, Token: n.dialling.Token}, request)
+	return slicefeed.Dial(ctx, n.dialling.DialContext, url, socket.Credentials{TLS: n.dialling.TLS, Token: n.dialling.Token}, request)
 }
 
 // A feed is one connection to a parent. Whichever feed first brings a partial block or a certificate changes the chain, and the others' copies are only checked.
@@ -78,12 +76,16 @@ type feed struct {
 	chooser *branch.Chooser
 	// proven is the furthest head that the parent has shown a signed header of.
 	proven tree.Tip
+	// ofHub says that the parent has called itself one.
+	ofHub bool
+	// successions has the latest that the parent has claimed, until that is looked at.
+	successions chan []*chain.Act
 }
 
 func (n *node) takeFeed(ctx context.Context, p *parent) error {
-	f := &feed{node: n, parent: p, chooser: branch.NewChooser(n.writer)}
+	f := &feed{node: n, parent: p, chooser: branch.NewChooser(n.writer), successions: make(chan []*chain.Act, 1)}
 	f.chooser.Shared = n.shared
-	request := slicefeed.Request{Slices: n.chain.Slices, Epoch: n.chain.Network().Epoch, Back: startBack}
+	request := slicefeed.Request{Slices: n.chain.Slices, Epoch: n.chain.Network().Epoch, Back: startBack + p.gap.waited(n.chain.Tip(chain.Locked).Seq)}
 	_ = n.write(func() error {
 		n.lastLink++
 		f.link = n.lastLink
@@ -93,13 +95,16 @@ func (n *node) takeFeed(ctx context.Context, p *parent) error {
 		return nil
 	})
 	defer func() { _ = n.write(func() error { n.freshness.Closed(f.link); return nil }) }()
-	conn, err := n.dial(ctx, p, request)
+	conn, err := n.dial(ctx, p.url, request)
 	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithCancel(ctx)
+	var helpers sync.WaitGroup
+	defer helpers.Wait()
 	defer cancel()
-	go f.ping(ctx, conn)
+	helpers.Go(func() { f.ping(ctx, conn) })
+	helpers.Go(func() { f.checkSuccessions(ctx) })
 	for counted := 0; err == nil; counted = conn.Received() {
 		var message any
 		if message, err = conn.Next(); err != nil {
@@ -110,6 +115,9 @@ func (n *node) takeFeed(ctx context.Context, p *parent) error {
 		}
 		p.heard.Note()
 		n.received.Add(float64(conn.Received() - counted))
+		_, isHub := message.(slicefeed.Hub)
+		f.ofHub = f.ofHub || isHub
+		p.full.Store(!f.ofHub)
 		err = judge(f.take(ctx, message))
 	}
 	return err
@@ -161,7 +169,7 @@ func (f *feed) take(ctx context.Context, message any) error {
 	case *slicefeed.Start:
 		return f.start(ctx, m)
 	case slicefeed.Succession:
-		return f.write(func() error { return f.writer.TakeSuccession(m) })
+		return f.claim(m)
 	case *slicefeed.Epochs:
 		return f.chain.Epochs.LearnBegun(m.Proofs, m.Beginning)
 	case *slicefeed.Seal:
@@ -208,38 +216,9 @@ func (f *feed) hear(s *slicefeed.Status) error {
 		}
 		f.proven = s.Head
 	}
+	if s.Age < laggingAge {
+		f.parent.keptUp.Note()
+	}
 	f.freshness.Heard(f.now(), f.link, tree.Status{Clock: s.Clock, Echo: s.Echo, Age: s.Age, Head: s.Head, Lane: s.Lane})
 	return nil
-}
-
-// start takes a parent's offer to begin at a final block. If the node has begun, that leaves a gap in its history.
-func (f *feed) start(ctx context.Context, s *slicefeed.Start) error {
-	base := &s.Anchor.Headers[0]
-	roster, err := slicing.VerifyRoster(s.Roster, base, f.chain.Slices)
-	if err != nil {
-		return err
-	}
-	var path *chain.Ancestor
-	if locked := f.chain.Tip(chain.Locked); f.chain.HasBegun() && base.Seq > locked.Seq {
-		if f.advanced.Within(gapPatience) && !s.Conflict {
-			return errGap
-		}
-		ctx, cancel := context.WithTimeout(ctx, deadAfter)
-		defer cancel()
-		var refusal *api.Error
-		if path, refusal = f.kept(ctx, locked.Seq, base); refusal != nil {
-			return refusal
-		}
-	}
-	return f.extend(func() error {
-		if err := f.writer.TakeSuccession(s.Succession); err != nil {
-			return err
-		}
-		skipped := f.chain.Tip(chain.Locked).Seq
-		err := f.writer.Begin(&replica.SlicedStart{Anchor: s.Anchor, Ancestors: s.Edge, Roster: roster}, path)
-		if err == nil && skipped > 0 {
-			f.log.Warn("no parent has the history that this node has missed, so its subscribers get a reset", "had", skipped, "goes_on_after", base.Seq)
-		}
-		return err
-	})
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"net/http"
@@ -48,6 +49,13 @@ type fixture struct {
 }
 
 func test(t *testing.T, run func(*fixture)) { testIn(t, chain.LatestProtocol, rpc.Access{}, run) }
+
+func testEach[Case any](t *testing.T, cases []Case, run func(*fixture, Case)) {
+	t.Parallel()
+	for _, c := range cases {
+		t.Run(fmt.Sprint(c), func(t *testing.T) { test(t, func(f *fixture) { run(f, c) }) })
+	}
+}
 
 func testIn(t *testing.T, protocol chain.Protocol, access rpc.Access, run func(*fixture)) {
 	memnet.Test(t, func(t *testing.T) {

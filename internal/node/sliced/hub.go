@@ -50,10 +50,13 @@ func (h hub) Start(ctx context.Context, set slicing.Set, back uint64) (start *sl
 		return nil, err
 	}
 	tips := h.chain.Tips()
-	back = min(back, (tips.Final.Seq+1-tips.Oldest)/2) // well within the hub's own history
+	back = min(back, tips.Final.Seq+1-tips.Oldest)
 	err = api.Errorf(api.CodeBehind, "this hub has no parent to ask")
 	for _, p := range h.inTurn() {
-		if start, err = h.startFrom(ctx, p, set, back); err == nil {
+		if start, err = h.startFrom(ctx, p, set, back); err == nil && start.Anchor.Headers[0].Seq+1 < h.chain.Tips().Oldest {
+			start, err = h.startFrom(ctx, p, set, back/2) // That parent lags, or the hub has pruned meanwhile.
+		}
+		if err == nil {
 			break
 		} else if told, ok := errors.AsType[lie](err); ok {
 			h.lied(p, told)
@@ -63,7 +66,11 @@ func (h hub) Start(ctx context.Context, set slicing.Set, back uint64) (start *sl
 }
 
 func (h hub) startFrom(ctx context.Context, p *parent, set slicing.Set, back uint64) (*slicefeed.Start, error) {
-	conn, err := h.dial(ctx, p, slicefeed.Request{Slices: set, Epoch: chain.MaxEpoch, Back: back})
+	hops, refusal := p.hopsFor(ctx)
+	if refusal != nil {
+		return nil, refusal
+	}
+	conn, err := h.dial(ctx, slicefeed.StatingHops(p.url, hops), slicefeed.Request{Slices: set, Epoch: chain.MaxEpoch, Back: back})
 	if err != nil {
 		return nil, err
 	}

@@ -113,7 +113,7 @@ func (k *keyrings) fetch(account chain.Address, head uint64) (accountKeys, *api.
 	keys, wanted := accountKeys{}, []chain.RecordKey{chain.KeyringKey(account)}
 	for len(wanted) > 0 {
 		asked := wanted[:min(len(wanted), api.MaxRecordKeys)]
-		answer, refusal := n.Ask(ctx, &api.RecordsParams{Keys: asked, Level: chain.Provisional, NotBefore: head})
+		answer, refusal := n.Ask(ctx, &api.RecordsParams{Keys: asked, Level: chain.Provisional, NotBefore: head}, 0)
 		if refusal != nil {
 			return nil, refusal
 		}

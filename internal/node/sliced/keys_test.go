@@ -64,6 +64,28 @@ func TestAMembersKeysLogInForAsLongAsTheyAreItsKeys(t *testing.T) {
 	})
 }
 
+func TestAKeyCannotWaitForAStateFromAfterItsRevocation(t *testing.T) {
+	testPrivately(t, func(f *fixture, withToken func(*Config)) {
+		n, address := f.start(withToken, keeper).current(), f.Address(shop)
+		owner, answers := n.loggedIn(f.AccountKeys[shop]), make(chan error)
+		must(owner.AuthorizeKey(f.Context(), f.AccountKeys[shop], f.Address(stranger), chain.Grant{Rights: chain.MayPay}, chain.Final))
+		must(n.loggedIn(client.OnBehalfOf(address, f.AccountKeys[stranger])).Balance(f.Context(), address, chain.Provisional))
+		nodes := []*running{n, {fixture: f, URL: f.Nodes[0].URL}}
+		for _, at := range nodes {
+			login := must(client.NewLogin(f.Context(), client.OnBehalfOf(address, f.AccountKeys[stranger]), at.URL, time.Now().Add(time.Hour)))
+			params := api.BalanceParams{Account: address, Level: chain.Provisional, Logins: []string{login}, NotBefore: n.status().AsOf.Seq + 10}
+			go func() { answers <- at.call(api.MethodBalance, params, nil) }()
+		}
+		time.Sleep(10 * time.Millisecond)
+		must(owner.RevokeKey(f.Context(), f.AccountKeys[shop], f.Address(stranger), chain.Provisional))
+		for range nodes {
+			if <-answers == nil {
+				f.Error("the key has read a later balance")
+			}
+		}
+	})
+}
+
 func TestAKeyWhoseAuthorizationIsRolledBackCannotLogIn(t *testing.T) {
 	testPrivately(t, func(f *fixture, withToken func(*Config)) {
 		n, address := f.start(withToken, keeper).current(), f.Address(shop)

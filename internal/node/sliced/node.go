@@ -3,6 +3,7 @@ package sliced
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,8 +30,6 @@ const (
 	// commitEvery is the most history that a crash of the process loses, and syncEvery that a power cut does. It is fetched again.
 	commitEvery = time.Second
 	syncEvery   = 10 * commitEvery
-	// liarRest is how long a parent that has lied is neither followed nor asked.
-	liarRest = 10 * time.Second
 )
 
 // A node keeps a sliced chain current from its parents.
@@ -50,8 +49,6 @@ type node struct {
 	busy     monitor.StepTimer
 	// lastCut is the latest to have been found whole, from any parent.
 	lastCut atomic.Pointer[provenCut]
-	// advanced is when the node started, or its head last moved.
-	advanced limit.LastSeen
 
 	// Whoever holds mu is the chain's writer. It waits for no parent meanwhile.
 	mu        sync.Mutex
@@ -66,20 +63,6 @@ type outlook struct {
 	tree.View
 	head *chain.Header
 }
-
-// A parent outlasts its connections.
-type parent struct {
-	url string
-	// heard is when its feed last said anything, and lied when it was last caught.
-	heard, lied limit.LastSeen
-	// trouble says why its feed last ended.
-	trouble atomic.Pointer[string]
-
-	dialling chan struct{}
-	conn     atomic.Pointer[client.Conn]
-}
-
-func (p *parent) isShunned() bool { return p.lied.Within(liarRest) }
 
 func newNode(config *Config, disk *store.Store, writer *replica.SlicedWriter, metrics *prometheus.Registry) *node {
 	register := promauto.With(metrics)
@@ -97,16 +80,13 @@ func newNode(config *Config, disk *store.Store, writer *replica.SlicedWriter, me
 	for _, url := range config.Parents {
 		n.parents = append(n.parents, &parent{url: url, dialling: make(chan struct{}, 1)})
 	}
-	register.NewGaugeFunc(prometheus.GaugeOpts{Name: "kestrel_sliced_parents", Help: "Parents whose feed is alive."}, func() (alive float64) {
-		for _, p := range n.parents {
-			if p.heard.Within(silentAfter) {
-				alive++
-			}
-		}
-		return alive
-	})
+	// The alert on a node that is cut off goes by the second name.
+	for _, name := range []string{"kestrel_sliced_parents", "kestrel_relay_links"} {
+		register.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: "Parents whose feed is alive."}, func() float64 {
+			return float64(len(slices.DeleteFunc(slices.Clone(n.parents), (*parent).isSilent)))
+		})
+	}
 	n.freshness = tree.NewFixed(n.progress())
-	n.advanced.Note()
 	n.publish()
 	return n
 }
@@ -123,7 +103,6 @@ func (n *node) write(change func() error) error {
 	before := n.writer.Head()
 	err := change()
 	if head := n.writer.Head(); head != before {
-		n.advanced.Note()
 		n.receipts.Add(float64(len(head.Receipts)))
 	}
 	n.freshness.Advanced(n.now(), n.progress())
@@ -192,7 +171,7 @@ func (n *node) Evidence() []api.Evidence { return nil }
 // explain returns, for a line in the log, why each parent that is silent was lost.
 func (n *node) explain() (attributes []any) {
 	for _, p := range n.parents {
-		if trouble := p.trouble.Load(); trouble != nil && !p.heard.Within(silentAfter) {
+		if trouble := p.trouble.Load(); trouble != nil && p.isSilent() {
 			attributes = append(attributes, p.url, *trouble)
 		}
 	}

@@ -29,9 +29,6 @@ import (
 // mostParents keeps a list of seeds from being taken for one of parents, each of which sends the whole stream.
 const mostParents = 4
 
-// A node with more than fewSlices is probably a hub, and writes megabytes a second.
-const fewSlices = 8
-
 // Config describes a sliced node. Its genesis needs no accounts, and nothing in its data folder is irreplaceable.
 type Config struct {
 	daemon.Settings
@@ -101,7 +98,7 @@ func (c *Config) check() error {
 
 func (c *Config) open() (disk *store.Store, _ *replica.SlicedWriter, err error) {
 	open := store.Open
-	if len(c.Slices) <= fewSlices {
+	if len(c.Slices) <= replica.FewSlices {
 		open = store.OpenSmall
 	}
 	if c.Disk != nil {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"kestrel/api"
 	"kestrel/chain"
@@ -50,6 +51,22 @@ func TestAnEmptyListOfAccountsCanBeFollowed(t *testing.T) {
 	test(t, func(f *fixture) {
 		if err := f.start(nil, keeper).current().call(api.MethodSubscribe, json.RawMessage(`{"accounts":[]}`), nil); err != nil {
 			f.Fatal(err)
+		}
+	})
+}
+
+func TestAnExpiredRequestDoesNotTellAStrangerWhoIsAMember(t *testing.T) {
+	testPrivately(t, func(f *fixture, withToken func(*Config)) {
+		n := f.start(withToken, keeper).settled()
+		time.Sleep(5 * time.Second)
+		ask := func(payee int) string {
+			var answer api.Payment
+			request := chain.Request{ChainID: f.Genesis.Network.ID, Payee: f.Address(payee), Amount: 1, Expiry: chain.ExpiryAt(time.Now()) - 3, Salt: chain.Salt{1}}
+			err := n.call(api.MethodRequest, api.RequestParams{Request: request}, &answer)
+			return fmt.Sprint(answer.State, err)
+		}
+		if member, other := ask(shop), ask(stranger); member != other {
+			f.Fatalf("a member gives %q, and another account %q", member, other)
 		}
 	})
 }

@@ -1,7 +1,6 @@
 package sliced
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -136,20 +135,7 @@ func testGap(t *testing.T, filled bool) {
 		b := f.follow(n.URL)
 		n.stop()
 		missed := f.sellFor(5 * time.Second)
-		var young *rpctest.Node
-		f.BetweenSteps(func() {
-			source, restored := f.NewNode(replica.Options{CheckpointEvery: 2}), f.NewNode(replica.Options{})
-			source.Follow(f.Proposer)
-			if err := restored.RestoreFrom(source); err != nil {
-				f.Fatal(err)
-			}
-			f.Kept = func(_ context.Context, seq uint64, top *chain.Header) (*chain.Ancestor, *api.Error) {
-				path, _ := f.Proposer.Ancestry().Prove(seq, top.Seq)
-				return path, nil
-			}
-			young = f.Serve(restored, rpc.Limits{})
-		})
-		time.Sleep(time.Second)
+		young := f.young()
 		if n.config.Parents = []string{young.URL}; filled {
 			n.config.Parents = append(n.config.Parents, f.Nodes[0].URL)
 		}

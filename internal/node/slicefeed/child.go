@@ -9,6 +9,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/limit"
 	"kestrel/internal/protocol/fork"
 	"kestrel/internal/protocol/tree"
 	"kestrel/internal/state/replica"
@@ -26,6 +27,8 @@ type child struct {
 	Request
 	socket *socket.Socket
 	permit Permit
+	// turns is its share's History.
+	turns  limit.Semaphore
 	pinged chan time.Duration
 
 	// started is the seq of a Start for which there is no Cursor yet, because a hub has not come so far.
@@ -162,16 +165,36 @@ func (c *child) advanceInTurn(ctx context.Context) (more bool, err error) {
 	if c.Cursor == nil || c.Cursor.Head()+liveWindow >= c.Replica.Tip(chain.Provisional).Seq {
 		return c.advance(ctx)
 	}
-	for !c.history.Acquire(ctx, tree.Heartbeat) {
-		if ctx.Err() != nil || c.socket.Backlog() > socket.Allowance {
+	for _, turns := range []limit.Semaphore{c.turns, c.history} {
+		if !c.awaitTurn(ctx, turns) {
 			return true, ctx.Err()
 		}
-		c.tellStatus(c.takePing())
+		defer turns.Release()
 	}
-	defer c.history.Release()
 	for began := time.Now(); ; {
 		if more, err = c.advance(ctx); !more || err != nil || time.Since(began) >= longestTurn || c.socket.Backlog() > socket.Allowance {
 			return more, err
+		}
+	}
+}
+
+// awaitTurn keeps the child's place in the queue, and meanwhile tells it that its parent lives. It gives up if the child does not read that.
+func (c *child) awaitTurn(ctx context.Context, turns limit.Semaphore) bool {
+	if turns.TryAcquire(cap(turns)) {
+		return true
+	}
+	queueing, leave := context.WithCancel(ctx)
+	defer leave()
+	acquired := make(chan bool)
+	go func() { acquired <- turns.Acquire(queueing, time.Hour) }()
+	for heartbeat := time.Tick(tree.Heartbeat); ; {
+		select {
+		case got := <-acquired:
+			return got
+		case <-heartbeat:
+			if c.tellStatus(c.takePing()); c.socket.Backlog() > socket.Allowance {
+				leave()
+			}
 		}
 	}
 }

@@ -53,7 +53,7 @@ func explain(refused *socket.RefusedError) error {
 	return answer.Error
 }
 
-// Next waits for a *Start, a Partial, a *chain.Certificate, a *Status, *Epochs, a *Seal, a Succession, the *api.EndParams of the
+// Next waits for a Hub, a *Start, a Partial, a *chain.Certificate, a *Status, *Epochs, a *Seal, a Succession, the *api.EndParams of the
 // chain's end, or the *fork.Message of a parent that has halted. After an error, Close the connection.
 func (c *Conn) Next() (message any, err error) {
 	for message == nil {

@@ -48,6 +48,7 @@ const (
 	kindEnd
 	kindFork // which also goes upwards
 	kindSuccession
+	kindHub
 )
 
 // A Request is a child's first message.
@@ -74,6 +75,9 @@ type Start struct {
 	// Conflict says that the cursor was told of a lock which the parent's chain contradicts.
 	Conflict bool
 }
+
+// A Hub is the first message of a parent that has no ledger.
+type Hub struct{}
 
 // A Partial is the next partial block, for [slicing.Verify]. If it does not follow the last, it replaces those after its parent.
 type Partial []byte
@@ -271,6 +275,8 @@ func decodeDownward(data []byte) (message any, _ error) {
 		message = read[api.EndParams](d)
 	case kindSuccession:
 		message = readSuccession(d)
+	case kindHub:
+		message = Hub{}
 	case kindFork:
 		message = read[fork.Message](d)
 	default:

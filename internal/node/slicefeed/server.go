@@ -32,6 +32,8 @@ type Config struct {
 	Replica *replica.Chain
 	Feed    *replica.Feed
 	Source  Source
+	// Hub says that the node has no ledger, and passes questions on.
+	Hub bool
 	// Children is how many may follow at once.
 	Children int
 	// Allows reports whether a child may connect from an address.
@@ -62,7 +64,7 @@ type Server struct {
 
 // NewServer returns a Server, which needs no goroutine of its own.
 func NewServer(c Config) *Server {
-	s := &Server{Config: c, seats: make(limit.Semaphore, c.Children), history: limit.PerProcessors(4)}
+	s := &Server{Config: c, seats: make(limit.Semaphore, c.Children), history: NewHistoryTurns()}
 	s.sent = prometheus.NewCounter(prometheus.CounterOpts{Name: "kestrel_slices_sent_bytes_total", Help: "Bytes sent to sliced nodes and hubs."})
 	if c.Metrics != nil {
 		c.Metrics.MustRegister(s.sent, prometheus.NewGaugeFunc(prometheus.GaugeOpts{
@@ -72,24 +74,38 @@ func NewServer(c Config) *Server {
 	return s
 }
 
-// Serve feeds one child until the request's context or the connection ends. The budget, if not nil, bounds its backlog.
+// A Share is what the children of one token or address have together.
+type Share struct {
+	// Backlogs bounds what they have yet to read.
+	Backlogs *socket.Budget
+	// History is from NewHistoryTurns. A child needs one of these to queue for the server's, so no share can fill that queue.
+	History limit.Semaphore
+}
+
+// NewHistoryTurns returns as many turns to read history as a Server has.
+func NewHistoryTurns() limit.Semaphore { return limit.PerProcessors(4) }
+
+// Serve feeds one child until the request's context or the connection ends.
 // It reports whether the request became a WebSocket, which it has then closed.
-func (s *Server) Serve(w http.ResponseWriter, r *http.Request, budget *socket.Budget, permit Permit) (upgraded bool) {
+func (s *Server) Serve(w http.ResponseWriter, r *http.Request, share Share, permit Permit) (upgraded bool) {
 	if s.Allows != nil && !s.Allows(r.RemoteAddr) {
 		permit = func(slicing.Set) *api.Error {
 			return api.Errorf(api.CodeForbidden, "this address is outside the node's relay-to")
 		}
 	}
-	limits := socket.Limits{Message: maxUpward, Budget: budget, ReadPatience: requestPatience, WritePatience: time.Minute}
+	limits := socket.Limits{Message: maxUpward, Budget: share.Backlogs, ReadPatience: requestPatience, WritePatience: time.Minute}
 	opened, err := socket.Accept(w, r, limits, subprotocol)
 	if err != nil {
 		return false
 	}
 	defer opened.Close()
-	ctx, leave := context.WithCancel(r.Context())
+	ctx, leave := context.WithCancel(WithHops(r.Context(), HopsOf(r)))
 	defer leave()
 	defer context.AfterFunc(ctx, opened.Close)()
-	c := &child{Server: s, socket: opened, permit: permit, pinged: make(chan time.Duration, 1)}
+	c := &child{Server: s, socket: opened, permit: permit, turns: share.History, pinged: make(chan time.Duration, 1)}
+	if s.Hub {
+		c.send([]byte{kindHub})
+	}
 	if err = c.greet(); err == nil {
 		go func() {
 			defer leave()

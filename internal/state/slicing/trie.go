@@ -30,7 +30,7 @@ func (m member) key() chain.Address       { return chain.Address(m) }
 func (m member) appendTo(b []byte) []byte { return append(b, m[:]...) }
 func (member) shape() (chain.Tag, int)    { return tagMembers, 32 }
 
-// A household is a row of the trie of homes. Each has its own leaf, so that a proof shows no other home's members.
+// A household is a row of the trie of homes. Each has its own leaf, so that a proof shows only the hash of another home's members.
 type household struct {
 	keeper  chain.Address
 	members *trie[member]
