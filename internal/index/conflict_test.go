@@ -294,7 +294,7 @@ const undoSchema8 = "ALTER TABLE payments DROP COLUMN spent; ALTER TABLE payment
 	"ALTER TABLE messages DROP COLUMN member; ALTER TABLE progress DROP COLUMN dropped_ms; ALTER TABLE progress DROP COLUMN kept_seq; " +
 	"ALTER TABLE progress DROP COLUMN swept; ALTER TABLE progress DROP COLUMN swept_payments; ALTER TABLE progress DROP COLUMN sealed_seq; ALTER TABLE progress DROP COLUMN sealed_time_ms; " + undoSchema11
 
-const undoSchema11 = "ALTER TABLE joined DROP COLUMN missing; ALTER TABLE progress DROP COLUMN acts_after_ms"
+const undoSchema11 = "ALTER TABLE backlogs DROP COLUMN listed; ALTER TABLE departures DROP COLUMN doubt; ALTER TABLE progress DROP COLUMN acts_after_ms"
 
 // toSchema4 leaves a stopped index's database as an older build would have.
 func (f *fixture) toSchema4() {

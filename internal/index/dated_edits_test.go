@@ -58,49 +58,160 @@ func TestADatedEditCountsFromItsDateAlthoughTheIndexWasStopped(t *testing.T) {
 	})
 }
 
-func TestAnIndexWaitsForTheDateOfAnEditThatItDidNotSee(t *testing.T) {
+// A swap is a group's edit while its index is stopped. The leaver and the newcomer each have a sale, a paid request and an
+// expired hold before it, of the amount 1, and the same after it, of 2.
+type swap struct {
+	*fixture
+	folder, at string
+	acme       *receiver
+}
+
+const leaver, newcomer, stayer = 1, 2, 3
+
+func (w *swap) write(lines string) {
+	text := strings.NewReplacer("LEAVER", w.Address(leaver).String(), "NEWCOMER", w.Address(newcomer).String(), "STAYER", w.Address(stayer).String(), "AT", w.at).Replace(lines)
+	must(0, os.WriteFile(filepath.Join(w.folder, "acme.csv"), []byte("address,member_since,member_until\n"+text), 0o600))
+}
+
+func (w *swap) startIndex() *service {
+	s := w.start(w.withAcme(stayer), func(c *index.Config) { c.Groups, _ = access.OpenGroups(w.folder) }).catchUp()
+	w.pass()
+	return s
+}
+
+func (w *swap) pass(purchases ...chain.Purchase) {
+	w.node.Finalize(purchases...)
+	for range 4 {
+		time.Sleep(2 * time.Second)
+		w.Slot = chain.SlotAt(time.Now())
+		w.node.Finalize()
+	}
+}
+
+func newSwap(t *testing.T, first string) *swap {
+	w := &swap{fixture: newFixture(t, "sqlite", memnet.New()), folder: t.TempDir()}
+	w.inLatestProtocol()
+	w.pass()
+	w.write(first)
+	s := w.startIndex()
+	w.acme = s.addAcmesEndpoint(chain.Final)
+	var rounds [2][]chain.Purchase
+	for _, shop := range []int{leaver, newcomer} {
+		s.addEndpoint(w.newReceiver(), w.Address(shop), chain.Final)
+		for round := range rounds {
+			bill := w.request(byte(1 + round))
+			bill.Payee, bill.Amount, bill.Expiry = w.Address(shop), chain.Amount(1+round), w.Slot.Second()+50
+			must(0, s.client(token).WatchRequest(insisting(t.Context()), bill))
+			rounds[round] = append(rounds[round], bill.Purchase(w.Address(0)))
+		}
+	}
+	w.pass()
+	must(0, s.catchUp().stop())
+	for round, purchases := range rounds {
+		w.at = time.Now().Format(time.RFC3339)
+		w.pass()
+		for _, shop := range []int{leaver, newcomer} {
+			hold := w.Purchase(0, shop, chain.Amount(1+round))
+			hold.Expiry = w.Slot.Second() + 2
+			purchases = append(purchases, must(hold.WithSale(chain.Sale{HoldUntil: w.Slot.Second() + 3})))
+		}
+		w.pass(purchases...)
+	}
+	return w
+}
+
+// expect checks the rounds of which the group has heard all, by account. Round 3 has only a sale.
+func (w *swap) expect(s *service, want string) {
+	w.t.Helper()
+	w.pass()
+	s.catchUp().drain(w.acme)
+	heard := map[string][]string{}
+	for _, m := range w.acme.messages() {
+		payment := m.Payment
+		if m.Request != nil {
+			payment = m.Request.Payment
+		}
+		round := fmt.Sprint(slices.Index([]chain.Address{{}, w.Address(leaver), w.Address(newcomer), w.Address(stayer)}, m.Account), ":", uint64(payment.Total()))
+		heard[round] = append(heard[round], m.Type)
+	}
+	for round, kinds := range heard {
+		if slices.Sort(kinds); fmt.Sprint(kinds) != map[bool]string{true: "[payment.received]", false: "[hold.expired hold.placed payment.received request.paid]"}[round[2] == '3'] {
+			w.t.Errorf("of %s it has heard %v", round, kinds)
+		}
+	}
+	if got := fmt.Sprint(slices.Sorted(maps.Keys(heard))); got != want {
+		w.t.Errorf("it has heard of these accounts and rounds: %s, not %s", got, want)
+	}
+}
+
+const datedSwap = "STAYER,,\nLEAVER,,AT\nNEWCOMER,AT,\n"
+
+func TestAGroupHearsOfEachEndOnlyWithinADatedStay(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
-		f, folder := newFixture(t, "sqlite", memnet.New()), t.TempDir()
-		write := func(lines string, values ...any) {
-			must(0, os.WriteFile(filepath.Join(folder, "acme.csv"), fmt.Appendf(nil, "address,member_since,member_until\n"+lines, values...), 0o600))
+		w := newSwap(t, "STAYER,,\nLEAVER,,\n")
+		w.write(datedSwap)
+		w.expect(w.startIndex(), "[1:1 2:2]")
+	})
+}
+
+func TestAnEndpointThatIsLoadedLaterGoesByTheDatesOfItsGroup(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		w := newSwap(t, "STAYER,,\nLEAVER,,\n")
+		must(w.sql().Exec("CREATE TABLE backup AS SELECT * FROM endpoints; DELETE FROM endpoints"))
+		w.write(datedSwap)
+		s := w.startIndex()
+		must(w.sql().Exec("INSERT INTO endpoints SELECT * FROM backup"))
+		w.pass()
+		s.drain(w.acme)
+		var heard []string
+		for _, m := range w.acme.messages() {
+			heard = append(heard, fmt.Sprint(m.Account == w.Address(leaver), " ", uint64(m.Payment.Total()), " ", m.Type))
 		}
-		withAcme := func(c *index.Config) { f.withAcme(1)(c); c.Groups = must(access.OpenGroups(folder)) }
-		leaver, newcomer := f.Address(1), f.Address(2)
-		write("%v,,\n", leaver)
-		f.node.Finalize()
-		s := f.start(withAcme).catchUp()
-		acme := s.addAcmesEndpoint(chain.Final)
-		must(0, s.stop())
-		sell := func(amount chain.Amount) {
-			time.Sleep(10 * time.Second)
-			f.Slot = chain.SlotAt(time.Now())
-			f.node.Finalize(f.Purchase(0, 1, amount), f.Purchase(0, 2, amount))
-			time.Sleep(10 * time.Second)
-		}
-		sell(1)
-		write("%v,,\n", newcomer)
-		edited := time.Now().Format(time.RFC3339)
-		sell(2)
-		for range 2 { // A restart does not make it guess.
-			s = f.start(withAcme)
-			time.Sleep(10 * time.Second)
-			problem := must(s.client(token).Status(insisting(t.Context()))).Problem
-			if !strings.Contains(problem, leaver.String()+" with a member_until") || !strings.Contains(problem, newcomer.String()+" a member_since") || len(acme.all()) > 0 {
-				t.Fatalf("it has sent %d messages, and its problem is %q", len(acme.all()), problem)
-			}
-			must(0, s.stop())
-		}
-		s = f.start(withAcme)
-		time.Sleep(10 * time.Second)
-		write("%v,,%s\n%v,%[2]s,\n", leaver, edited, newcomer)
-		heard := map[chain.Amount]chain.Address{}
-		for _, m := range s.heardInOrder(acme, 2) {
-			heard[m.Payment.Amount] = m.Account
-		}
-		if s.drain(acme); len(acme.all()) != 2 || !maps.Equal(heard, map[chain.Amount]chain.Address{1: leaver, 2: newcomer}) {
-			t.Errorf("it hears of %v in %d messages", heard, len(acme.all()))
+		const want = "[false 2 hold.expired false 2 hold.placed false 2 payment.received true 1 hold.expired true 1 hold.placed true 1 payment.received]"
+		if slices.Sort(heard); fmt.Sprint(heard) != want {
+			t.Errorf("it has heard %v", heard)
 		}
 	})
+}
+
+func TestOnlyWhatAnUnseenEditLeavesInDoubtWaitsForItsDate(t *testing.T) {
+	for name, c := range map[string]struct {
+		first, atStart, before, after string
+		restarts                      bool
+	}{
+		"dated while it runs":   {"STAYER,,\nLEAVER,,\n", "STAYER,,\nNEWCOMER,,\n", "[2:3 3:3]", "[1:1 2:2 2:3 3:3]", false},
+		"dated during a stop":   {"STAYER,,\nLEAVER,,\n", "STAYER,,\nNEWCOMER,,\n", "[2:3 3:3]", "[1:1 2:2 2:3 3:3]", true},
+		"faulty at the start":   {"STAYER,,\nLEAVER,,\n", "0x12,,\n", "[2:3 3:3]", "[1:1 2:2 2:3 3:3]", false},
+		"a group without lines": {"", "NEWCOMER,,\n", "[2:3]", "[2:2 2:3]", false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			memnet.Test(t, func(t *testing.T) {
+				w := newSwap(t, c.first)
+				w.write(c.atStart)
+				s := w.startIndex()
+				if c.first != "" {
+					w.write("STAYER,,\nNEWCOMER,,\n")
+				}
+				w.pass()
+				w.pass(w.Purchase(0, leaver, 3), w.Purchase(0, newcomer, 3), w.Purchase(0, stayer, 3))
+				w.expect(s, c.before)
+				problem := func() string { return must(s.client(token).Status(insisting(t.Context()))).Problem }
+				if got := problem(); !strings.Contains(got, w.Address(newcomer).String()+" with a member_since") ||
+					strings.Contains(got, w.Address(leaver).String()+" with a member_until") != (c.first != "") {
+					t.Errorf("its problem is %q", got)
+				}
+				if c.restarts {
+					must(0, s.stop())
+				}
+				if w.write(map[bool]string{true: "NEWCOMER,AT,\n", false: datedSwap}[c.first == ""]); c.restarts {
+					s = w.startIndex()
+				}
+				if w.expect(s, c.after); problem() != "" {
+					t.Errorf("its problem is still %q", problem())
+				}
+			})
+		})
+	}
 }
 
 func TestAMemberThatLeftJustBeforeAStopIsBackOnlyFromItsDate(t *testing.T) {

@@ -20,7 +20,7 @@ A cure needs dates in the file itself.
 **Fix, for a file with dates.** The columns `member_since` and `member_until` become edits, which the writer plays through like those that it has seen. They have long names because other columns have always been ignored, and a file may well have a `since` that means something else.
 A time in the future is refused, since it would need a timer at every node that reads the file. Dates are required only of an edit that the index did not see.
 
-**For a file without dates, the index refuses to go on.** It stays where it left off, and its status names each line and the column that it needs. It reads the file again at each try, so it needs no restart.
+**For a file without dates, the index at first refused to go on,** which [a later fix](an-undated-edit-stopped-the-index.md) replaced. It stayed where it left off, and its status names each line and the column that it needs. It reads the file again at each try, so it needs no restart.
 That concerns only a group that has an endpoint. The rules that lost:
 
 | rule | what is wrong with it |
@@ -34,4 +34,4 @@ The column `joined.missing` tells a leaver of the last minute from one that the 
 
 **Cost.** With `--groups`, one more look at their folder for each answer from a node, and one look into a map, nearly always empty, for each party of a payment. Schema 10 has one more table.
 
-**Tests.** `TestAnIndexThatIsBehindAppliesAGroupsEditWhereTheChainThenWas`, `TestAnIndexThatIsCutOffAppliesEachOfAGroupsEditsWhereTheChainThenWas`, `TestARestartOfAnIndexThatIsBehindLosesNoLeaversWebhook`, `TestADatedEditCountsFromItsDateAlthoughTheIndexWasStopped`, and `TestAnIndexWaitsForTheDateOfAnEditThatItDidNotSee`.
+**Tests.** `TestAnIndexThatIsBehindAppliesAGroupsEditWhereTheChainThenWas`, `TestAnIndexThatIsCutOffAppliesEachOfAGroupsEditsWhereTheChainThenWas`, `TestARestartOfAnIndexThatIsBehindLosesNoLeaversWebhook`, `TestADatedEditCountsFromItsDateAlthoughTheIndexWasStopped`.

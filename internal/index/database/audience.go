@@ -16,7 +16,7 @@ type audience struct {
 	of    map[chain.Address][]*Endpoint
 	db    *DB
 	scope Scope
-	// former has the endpoints of the groups that each account has left, while they may be owed some of its payments.
+	// former has the endpoints of the groups that each account has left, once for each stay.
 	former map[chain.Address][]formerEndpoint
 	// edits have led to groups, and are nil once that is committed.
 	edits map[string][]edit
@@ -46,23 +46,35 @@ type formerEndpoint struct {
 	left Moment
 }
 
-// listeners returns the endpoints to tell that an account's hold or request has ended at a time.
-type listeners func(chain.Address, time.Time) []*Endpoint
+// listeners returns the endpoints to tell of the end of an account's hold or request.
+type listeners func(chain.Address, *api.Receipt) []*Endpoint
+
+// endAt stands for such an end. It has a time, but no place on the chain.
+func endAt(time api.Timestamp) *api.Receipt { return &api.Receipt{Time: time} }
 
 // caughtUp leaves out the endpoints that are behind. They must not hear of the end of a hold or a request before its payment.
-func (a *audience) caughtUp(account chain.Address, ended time.Time) []*Endpoint {
-	endpoints := a.at(account, &api.Receipt{Time: api.Timestamp(ended.UnixMilli())})
-	return slices.DeleteFunc(slices.Clone(endpoints), func(e *Endpoint) bool { return a.behind[e.ID] })
+func (a *audience) caughtUp(account chain.Address, end *api.Receipt) []*Endpoint {
+	return slices.DeleteFunc(slices.Clone(a.at(account, end)), func(e *Endpoint) bool { return a.behind[e.ID] })
 }
 
-// behindOn returns the endpoints that caughtUp leaves out.
-func (a *audience) behindOn(account chain.Address) (ids []string) {
+func withID(endpoints []*Endpoint, id string) []*Endpoint {
+	return slices.DeleteFunc(slices.Clone(endpoints), func(e *Endpoint) bool { return e.ID != id })
+}
+
+// everOf returns the ids of all the endpoints that at may return for an account.
+func (a *audience) everOf(account chain.Address) (ids []string) {
 	for _, e := range a.of[account] {
-		if a.behind[e.ID] {
-			ids = append(ids, e.ID)
-		}
+		ids = append(ids, e.ID)
+	}
+	for i := range a.former[account] {
+		ids = append(ids, a.former[account][i].ID)
 	}
 	return ids
+}
+
+// behindOn returns the endpoints that caughtUp may leave out.
+func (a *audience) behindOn(account chain.Address) []string {
+	return slices.DeleteFunc(a.everOf(account), func(id string) bool { return !a.behind[id] })
 }
 
 func (a *audience) isCurrent(version uint64, groups *access.GroupSet) bool {
@@ -103,7 +115,7 @@ func (a *audience) admit(ctx context.Context, tx transaction, before *audience, 
 	for _, member := range group.Members {
 		joined := list.joined[member]
 		if byMoment[joined] == nil {
-			byMoment[joined] = &Endpoint{e.WebhookEndpoint, e.Added, joined}
+			byMoment[joined] = &Endpoint{e.WebhookEndpoint, e.Added, joined, false}
 		}
 		if a.scope.Holds(member) { // Of another's payments the index has only some.
 			a.of[member] = append(a.of[member], byMoment[joined])
@@ -123,19 +135,29 @@ func (a *audience) admit(ctx context.Context, tx transaction, before *audience, 
 }
 
 func (a *audience) admitFormer(e *Endpoint) {
-	for s, left := range a.lists[e.Group].departed {
-		if a.scope.Holds(s.account) {
-			a.former[s.account] = append(a.former[s.account], formerEndpoint{Endpoint{e.WebhookEndpoint, e.Added, s.joined}, left})
+	for account, stays := range a.lists[e.Group].ended {
+		for i := 0; i < len(stays) && a.scope.Holds(account); i++ {
+			a.former[account] = append(a.former[account], formerEndpoint{Endpoint{e.WebhookEndpoint, e.Added, stays[i].joined, stays[i].doubt != certain}, stays[i].left})
 		}
 	}
 }
 
-// at returns each of an account's endpoints once. If a payment falls into an earlier stay in a group, it returns the endpoint for that one.
+// at returns an account's own endpoints, and those of the groups that it was in when something happened, each once. Nothing else decides that.
+// A stay that is certain goes before one that is in doubt. The caller must not change the result.
 func (a *audience) at(account chain.Address, r *api.Receipt) []*Endpoint {
 	endpoints := a.of[account]
+	if tooLate := func(e *Endpoint) bool { return e.joined != (Moment{}) && !e.joined.precedes(a.numbering, r) }; slices.ContainsFunc(endpoints, tooLate) {
+		endpoints = slices.DeleteFunc(slices.Clone(endpoints), tooLate)
+	}
 	for i := range a.former[account] {
-		if e := &a.former[account][i]; e.joined.precedes(a.numbering, r) && !e.left.precedes(a.numbering, r) {
-			endpoints = append(slices.DeleteFunc(slices.Clone(endpoints), func(other *Endpoint) bool { return other.ID == e.ID }), &e.Endpoint)
+		e := &a.former[account][i]
+		if !e.joined.precedes(a.numbering, r) || e.left.precedes(a.numbering, r) {
+			continue
+		}
+		if same := slices.IndexFunc(endpoints, func(other *Endpoint) bool { return other.ID == e.ID }); same < 0 {
+			endpoints = append(slices.Clip(endpoints), &e.Endpoint)
+		} else if endpoints[same].doubtful { // It was appended above, to a copy.
+			endpoints[same] = &e.Endpoint
 		}
 	}
 	return endpoints

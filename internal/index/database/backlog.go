@@ -149,7 +149,7 @@ func (w *Writer) announceOwed(ctx context.Context, view *View, e *Endpoint, page
 	}
 	for i := range found {
 		for account := range accountsOf(partiesOf(&found[i].Receipt)) {
-			for _, told := range w.outbox.audience.of[account] {
+			for _, told := range w.outbox.audience.at(account, &found[i].Receipt) {
 				if told.ID == e.ID {
 					w.outbox.tell(told, account, &found[i].Receipt, found[i].IsRefund, &w.progress.messages)
 				}

@@ -24,8 +24,8 @@ const (
 	leaves
 	// returns is for a member that is back so soon that its file may only have been half written.
 	returns
-	// rejoins is for a member that was missing when the index stopped, and whose line dates a later stay.
-	rejoins
+	// appears is for a newcomer that this process has never seen leave. It may have been hidden since before the start.
+	appears
 )
 
 // An editLog dates the edits of the groups' files as they are made, and keeps them until a Writer has saved them.
@@ -43,7 +43,9 @@ type loggedGroup struct {
 	members    *access.Group
 	faultAfter *Moment
 	absent     access.Absences
-	unsaved    []edit
+	// left has the accounts that have ever left.
+	left    map[chain.Address]bool
+	unsaved []edit
 }
 
 // NotePresent takes a moment that the chain has reached.
@@ -71,7 +73,7 @@ func (l *editLog) see(set *access.GroupSet) {
 	}
 	for _, group := range set.All() {
 		if l.groups[group.Name] == nil {
-			l.groups[group.Name] = &loggedGroup{members: group}
+			l.groups[group.Name] = &loggedGroup{members: group, left: map[chain.Address]bool{}}
 		}
 	}
 }
@@ -89,14 +91,16 @@ func (g *loggedGroup) become(group *access.Group, at Moment) {
 	g.absent = absent.After(was.Members, group, now)
 	for _, account := range was.Members {
 		if !group.Has(account) {
-			g.unsaved = append(g.unsaved, edit{account, leaves, at})
+			g.unsaved, g.left[account] = append(g.unsaved, edit{account, leaves, at}), true
 		}
 	}
 	for _, account := range group.Members {
 		if _, hidden := absent[account]; hidden {
 			g.unsaved = append(g.unsaved, edit{account, returns, joinedAt})
-		} else if !was.Has(account) {
+		} else if !was.Has(account) && g.left[account] {
 			g.unsaved = append(g.unsaved, edit{account, joins, joinedAt})
+		} else if !was.Has(account) {
+			g.unsaved = append(g.unsaved, edit{account, appears, joinedAt})
 		}
 	}
 }

@@ -19,6 +19,8 @@ type Endpoint struct {
 	Added Moment
 	// joined is set in an audience, which has a group's endpoint once for each moment at which members joined.
 	joined Moment
+	// doubtful says that its messages are to be withheld.
+	doubtful bool
 }
 
 // A Moment is the chain's latest locked seq, as a running one, and its time. A forced restart can use that seq again, but only at a later time.
@@ -116,7 +118,7 @@ func (db *DB) AddEndpoint(ctx context.Context, e Endpoint, replaces func(Endpoin
 				db.vouched.add(e.ID)
 			}
 			statements := [][]any{{"UPDATE endpoints SET id = $1, secret = $2 WHERE id = $3", e.ID, e.Secret, others[i].ID}}
-			for _, table := range []string{"backlogs", "missed", "messages"} {
+			for _, table := range []string{"backlogs", "missed", "messages", "withheld"} {
 				statements = append(statements, []any{"UPDATE " + table + " SET endpoint = $1 WHERE endpoint = $2", e.ID, others[i].ID})
 			}
 			return execAll(ctx, tx, statements...)
@@ -128,7 +130,7 @@ func (db *DB) AddEndpoint(ctx context.Context, e Endpoint, replaces func(Endpoin
 		if err := db.beginMemberList(ctx, tx, e.Group); err != nil {
 			return err
 		}
-		if _, err := tx.ExecContext(ctx, "INSERT INTO backlogs (endpoint, after_ms) VALUES ($1, $2)", e.ID, int64(e.Added.Time)); err != nil {
+		if _, err := tx.ExecContext(ctx, "INSERT INTO backlogs (endpoint, after_ms, listed) VALUES ($1, $2, 1)", e.ID, int64(e.Added.Time)); err != nil {
 			return err
 		}
 		_, err = tx.ExecContext(ctx, "INSERT INTO endpoints (id, url, account, level, secret, after_seq) VALUES ($1, $2, $3, $4, $5, $6)",

@@ -155,7 +155,7 @@ func (w *Writer) takeDueHolds(ctx context.Context, tx transaction) (watched []in
 	a, later := &w.outbox.audience, map[string][]int64{}
 	for i := 0; i < len(due) && len(watched) < watchedDueHolds; i++ {
 		last = due[i]
-		if len(a.of[last.payer])+len(a.of[last.payee]) > 0 {
+		if len(a.everOf(last.payer))+len(a.everOf(last.payee)) > 0 {
 			watched = append(watched, last.position)
 		}
 		for _, endpoint := range append(a.behindOn(last.payer), a.behindOn(last.payee)...) {
@@ -176,9 +176,9 @@ func (o *outbox) announceExpiry(hold api.IndexedPayment, to listeners, final uin
 	o.numbering.Localize(&hold)
 	expiry := api.Receipt{Seq: final, Time: api.TimeOf(hold.Hold.Until.LastSlot() + 1)}
 	for _, account := range slices.Compact([]chain.Address{hold.Payee, hold.Payer}) {
-		for _, e := range to(account, expiry.Time.Time()) {
-			if hold.Level = max(chain.Final, e.Level); e.Added.precedes(o.numbering, &expiry) && e.joined.Time <= expiry.Time {
-				o.add(e.recipient(account), final, api.Webhook{Type: api.WebhookHoldExpired, Timestamp: expiry.Time.Time(), Payment: &hold}, priorityOf(0), count)
+		for _, e := range to(account, endAt(expiry.Time)) {
+			if hold.Level = max(chain.Final, e.Level); e.Added.precedes(o.numbering, &expiry) {
+				o.addFor(e, account, final, api.Webhook{Type: api.WebhookHoldExpired, Timestamp: expiry.Time.Time(), Payment: &hold}, priorityOf(0), count)
 			}
 		}
 	}

@@ -7,188 +7,171 @@ import (
 	"slices"
 	"time"
 
-	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/access"
 )
 
-// A memberList follows one group's file, and is saved in the table joined. It tells a newcomer, which is owed only what comes next,
-// from a member that a half-written file has hidden, which is owed all that it has missed.
+// A memberList is the history of one group's members. It follows the group's file, and is saved in the tables joined and departures.
+// It tells a newcomer, which is owed only what comes next, from a member that a half-written file has hidden, which is owed all that it has missed.
 type memberList struct {
 	name string
-	// joined has the members and the absent ones. While the file is missing or faulty, it also has anybody.
+	// joined has the start of the latest stay of the members and the absent ones. While the file is missing or faulty, it also has anybody.
 	joined map[chain.Address]Moment
 	absent access.Absences
-	// missing has the accounts that are saved as absent.
-	missing map[chain.Address]bool
-	// departed is saved in the table departures. It has the end of each membership, until the database has passed that.
-	departed map[stay]Moment
+	// ended has each account's stays that are over.
+	ended map[chain.Address][]stay
+	// compared says that it has met a sound file since it was loaded.
+	compared bool
+	// unsaved are the accounts whose rows are out of date.
+	unsaved map[chain.Address]bool
 }
 
-// A stay is one period in which an account is a member.
+// A stay is a period in which an account was a member, or may have been.
 type stay struct {
-	account chain.Address
-	joined  Moment
+	joined, left Moment
+	doubt        doubt
 }
+
+// anybody stands for the accounts that a missing or faulty file may hide. They count as having joined when the fault began.
+var anybody chain.Address
 
 // hasPassed reports whether every payment that is still to come is after a moment.
 func (p *Progress) hasPassed(m Moment) bool {
 	return m.Locked <= p.RunningSeq(p.Locked) || m.Time < p.FinalTime
 }
 
-// replay takes in the edits that have led to a reading of the file. It must come before follow, and can be repeated.
-func (l *memberList) replay(ctx context.Context, db *DB, tx transaction, edits []edit, now Moment, p *Progress) error {
-	saved := maps.Clone(l.departed)
-	var rows [][]any
+// latest returns an account's latest stay, if it is a member or an absent one, and whether that is over.
+func (l *memberList) latest(account chain.Address) (_ stay, known, over bool) {
+	joined, known := l.joined[account]
+	if at := slices.IndexFunc(l.ended[account], func(s stay) bool { return s.joined == joined }); known && at >= 0 {
+		return l.ended[account][at], true, true
+	}
+	return stay{joined: joined}, known, false
+}
+
+func (l *memberList) isMember(account chain.Address) bool {
+	_, known, over := l.latest(account)
+	return known && !over
+}
+
+// begin makes an account a member from a moment on. That may reopen a stay.
+func (l *memberList) begin(account chain.Address, at Moment) {
+	l.forget(account, at)
+	l.joined[account] = at
+}
+
+func (l *memberList) end(account chain.Address, s stay) {
+	l.forget(account, s.joined)
+	l.ended[account] = append(l.ended[account], s)
+}
+
+func (l *memberList) forget(account chain.Address, joined Moment) {
+	l.unsaved[account] = true
+	if l.ended[account] = slices.DeleteFunc(l.ended[account], func(s stay) bool { return s.joined == joined }); len(l.ended[account]) == 0 {
+		delete(l.ended, account)
+	}
+}
+
+// replay takes in the edits that this process has seen being made.
+func (l *memberList) replay(edits []edit, now Moment, p *Progress) {
 	for _, e := range edits {
-		joined, known := l.joined[e.account]
-		_, hasLeft := l.departed[stay{e.account, joined}]
+		s, known, over := l.latest(e.account)
+		removed, isAbsent := l.absent[e.account]
 		switch {
-		case e.kind == leaves && known:
-			l.departed[stay{e.account, joined}] = e.at
-		case e.kind == returns && known:
-			delete(l.departed, stay{e.account, joined})
-		case e.kind == rejoins, e.kind != leaves && (!known || hasLeft):
-			if e.kind != rejoins && p.hasPassed(e.at) { // A missing member's payments have been kept in a backlog.
-				e.at = now
+		case e.kind == leaves:
+			if known && !over {
+				l.end(e.account, stay{joined: s.joined, left: e.at})
 			}
-			l.joined[e.account], rows = e.at, append(rows, []any{l.name, e.account[:], int64(e.at.Locked), int64(e.at.Time)})
+		case over && (e.kind == returns || e.kind == appears && (!isAbsent || time.Now().Before(removed))):
+			l.reopen(e.account, s)
+		case known && !over:
+		case p.hasPassed(e.at): // A missing member's payments have been kept in a backlog.
+			l.begin(e.account, now)
+		default:
+			l.begin(e.account, e.at)
 		}
 	}
-	maps.DeleteFunc(l.departed, func(_ stay, left Moment) bool { return p.hasPassed(left) })
-	if !maps.Equal(l.departed, saved) {
-		if err := l.saveDepartures(ctx, db, tx); err != nil {
-			return err
-		}
-	}
-	return db.execAny(ctx, tx, `INSERT INTO joined (name, account, after_seq, after_ms) VALUES ($1, $2, $3, $4)
-		ON CONFLICT (name, account) DO UPDATE SET after_seq = excluded.after_seq, after_ms = excluded.after_ms`, rows)
 }
 
-// unseenEdits returns the edits that the file dates, and that concern payments to come. It leaves out the stays that the list has ended.
-func (l *memberList) unseenEdits(group *access.Group, seen []edit, p *Progress) (edits []edit) {
-	ended, left, away := map[chain.Address]api.Timestamp{}, map[chain.Address]bool{}, maps.Clone(l.missing)
-	for s, at := range l.departed {
-		ended[s.account] = max(ended[s.account], at.Time)
-	}
-	for _, e := range seen {
-		delete(away, e.account)
-	}
-	before := func(t time.Time) Moment { return MomentAt(api.Timestamp(max(t.UnixMilli()-1, 0))) }
-	for _, s := range group.Stays {
-		joined, known := l.joined[s.Account]
-		end, hasEnded := ended[s.Account]
-		since, stays := before(s.Since), s.Until.IsZero()
-		if hasEnded && since.Time <= end && (known || !stays) || !stays && p.hasPassed(before(s.Until)) {
-			continue
-		}
-		if away[s.Account] && since.Time > joined.Time {
-			edits = append(edits, edit{s.Account, rejoins, since})
-		}
-		if delete(away, s.Account); !stays {
-			edits, left[s.Account] = append(edits, edit{s.Account, joins, since}, edit{s.Account, leaves, before(s.Until)}), true
-		} else if !known || left[s.Account] {
-			edits = append(edits, edit{s.Account, joins, since})
+// reopen is for a member that was only hidden, and so has not left at all.
+func (l *memberList) reopen(account chain.Address, s stay) {
+	for _, later := range slices.Clone(l.ended[account]) {
+		if later.doubt == leftUnseen && later.joined == s.left {
+			l.forget(account, later.joined)
 		}
 	}
-	for account := range left {
-		if group.Has(account) { // It is back, although its line may not say since when.
-			edits = append(edits, edit{account, joins, Moment{p.Locked, p.Time}})
-		}
-	}
-	return edits
+	l.begin(account, s.joined)
 }
 
-func (l *memberList) saveDepartures(ctx context.Context, db *DB, tx transaction) error {
-	if _, err := tx.ExecContext(ctx, "DELETE FROM departures WHERE name = $1", l.name); err != nil {
-		return err
+// follow takes in a reading of the file, whose edits may have been replayed.
+func (l *memberList) follow(group *access.Group, sound bool, now Moment) {
+	var accounts []chain.Address
+	if group != nil {
+		accounts = slices.Clip(group.Members)
 	}
-	var rows [][]any
-	for s, left := range l.departed {
-		rows = append(rows, []any{l.name, s.account[:], int64(s.joined.Locked), int64(s.joined.Time), int64(left.Locked), int64(left.Time)})
+	if sound {
+		l.forgetRemoved(group)
+	} else { // The absent ones' time begins again once the file is mended.
+		l.absent, accounts = nil, append(accounts, anybody)
 	}
-	return db.insertRows(ctx, tx, "departures", []string{"name", "account", "after_seq", "after_ms", "until_seq", "until_ms"}, listed(rows))
+	for _, account := range accounts {
+		if s, known, over := l.latest(account); !known {
+			l.begin(account, now)
+		} else if over {
+			l.begin(account, s.left)
+		}
+	}
 }
 
-// anybody stands for the accounts that a missing or faulty file may hide. They count as having joined when the fault began.
-var anybody chain.Address
+func (l *memberList) forgetRemoved(group *access.Group) {
+	l.absent = l.absent.After(slices.Collect(maps.Keys(l.joined)), group, time.Now())
+	delete(l.absent, anybody)
+	for account := range l.joined {
+		if _, absent := l.absent[account]; !absent && !group.Has(account) {
+			delete(l.joined, account)
+			l.unsaved[account] = true
+		}
+	}
+}
 
 func loadMemberList(ctx context.Context, tx transaction, name string) (*memberList, error) {
 	type row struct {
+		account chain.Address
+		over    bool
 		stay
-		departed bool
-		missing  bool
-		left     Moment
 	}
 	rows, err := collect(ctx, tx, func(r *row) []any {
-		return []any{bytesInto(r.account[:]), &r.joined.Locked, &r.joined.Time, &r.departed, &r.missing, &r.left.Locked, &r.left.Time}
-	}, `SELECT account, after_seq, after_ms, FALSE, missing, 0, 0 FROM joined WHERE name = $1
-		UNION ALL SELECT account, after_seq, after_ms, TRUE, 0, until_seq, until_ms FROM departures WHERE name = $1`, name)
-	l := &memberList{name: name, joined: make(map[chain.Address]Moment, len(rows)), missing: map[chain.Address]bool{}, departed: map[stay]Moment{}}
+		return []any{bytesInto(r.account[:]), &r.over, &r.joined.Locked, &r.joined.Time, &r.left.Locked, &r.left.Time, &r.doubt}
+	}, `SELECT account, FALSE, after_seq, after_ms, 0, 0, '' FROM joined WHERE name = $1
+		UNION ALL SELECT account, TRUE, after_seq, after_ms, until_seq, until_ms, doubt FROM departures WHERE name = $1`, name)
+	l := &memberList{name: name, joined: make(map[chain.Address]Moment, len(rows)), ended: map[chain.Address][]stay{}, unsaved: map[chain.Address]bool{}}
 	for _, r := range rows {
-		if r.departed {
-			l.departed[r.stay] = r.left
-		} else if l.joined[r.account] = r.joined; r.missing {
-			l.missing[r.account] = true
+		if r.over {
+			l.ended[r.account] = append(l.ended[r.account], r.stay)
+		} else {
+			l.joined[r.account] = r.joined
 		}
 	}
 	return l, err
 }
 
-// beginMemberList saves the present members of a new endpoint's group, unless it has a list. The file may be half written by the Writer's next transaction.
-func (db *DB) beginMemberList(ctx context.Context, tx transaction, name string) error {
-	var begun bool
-	if err := tx.QueryRowContext(ctx, "SELECT EXISTS (SELECT 1 FROM joined WHERE name = $1)", name).Scan(&begun); err != nil || begun || name == "" {
-		return err
-	}
-	l := memberList{name: name, joined: map[chain.Address]Moment{}}
-	return l.follow(ctx, db, tx, db.groups.Latest(), Moment{})
-}
-
-// follow takes in a reading of the file.
-func (l *memberList) follow(ctx context.Context, db *DB, tx transaction, groups *access.GroupSet, now Moment) error {
-	accounts := []chain.Address{anybody}
-	if group, sound := groups.Find(l.name); sound {
-		accounts = group.Members
-		if err := l.forgetRemoved(ctx, db, tx, group); err != nil {
-			return err
+// save replaces the rows of the accounts that have changed.
+func (l *memberList) save(ctx context.Context, db *DB, tx transaction) error {
+	var keys, joined, ended [][]any
+	for account := range l.unsaved {
+		keys = append(keys, []any{l.name, account[:]})
+		if at, known := l.joined[account]; known {
+			joined = append(joined, []any{l.name, account[:], int64(at.Locked), int64(at.Time)})
 		}
-	} else if l.absent = nil; group != nil { // Their time begins again once the file is mended.
-		accounts = append(accounts, group.Members...)
-	}
-	return l.add(ctx, db, tx, accounts, now)
-}
-
-func (l *memberList) add(ctx context.Context, db *DB, tx transaction, accounts []chain.Address, at Moment) error {
-	var rows [][]any
-	for _, account := range accounts {
-		if _, known := l.joined[account]; !known {
-			l.joined[account], rows = at, append(rows, []any{l.name, account[:], int64(at.Locked), int64(at.Time)})
+		for _, s := range l.ended[account] {
+			ended = append(ended, []any{l.name, account[:], int64(s.joined.Locked), int64(s.joined.Time), int64(s.left.Locked), int64(s.left.Time), string(s.doubt)})
 		}
 	}
-	return db.insertRows(ctx, tx, "joined", []string{"name", "account", "after_seq", "after_ms"}, listed(rows))
-}
-
-func (l *memberList) forgetRemoved(ctx context.Context, db *DB, tx transaction, group *access.Group) error {
-	l.absent = l.absent.After(slices.Collect(maps.Keys(l.joined)), group, time.Now())
-	delete(l.absent, anybody)
-	var removed, changed [][]any
-	missing := map[chain.Address]bool{}
-	for account := range l.joined {
-		_, absent := l.absent[account]
-		if absent {
-			missing[account] = true
-		}
-		if !absent && !group.Has(account) {
-			delete(l.joined, account)
-			removed = append(removed, []any{l.name, account[:]})
-		} else if absent != l.missing[account] {
-			changed = append(changed, []any{l.name, account[:]})
-		}
-	}
-	l.missing = missing
-	return cmp.Or(db.execAny(ctx, tx, "DELETE FROM joined WHERE name = $1 AND account = $2", removed),
-		db.execAny(ctx, tx, "UPDATE joined SET missing = 1 - missing WHERE name = $1 AND account = $2", changed))
+	clear(l.unsaved)
+	columns := []string{"name", "account", "after_seq", "after_ms", "until_seq", "until_ms", "doubt"}
+	return cmp.Or(db.execAny(ctx, tx, "DELETE FROM joined WHERE name = $1 AND account = $2", keys),
+		db.execAny(ctx, tx, "DELETE FROM departures WHERE name = $1 AND account = $2", keys),
+		db.insertRows(ctx, tx, "joined", columns[:4], listed(joined)), db.insertRows(ctx, tx, "departures", columns, listed(ended)))
 }
 
 // execAny is execEach for a list that is mostly empty.
@@ -197,6 +180,31 @@ func (db *DB) execAny(ctx context.Context, tx transaction, statement string, arg
 		return nil
 	}
 	return db.execEach(ctx, tx, statement, arguments)
+}
+
+// groupsBacklogs is the condition for the rows of backlogs whose endpoints have a subjectColumn.
+const groupsBacklogs = "endpoint IN (SELECT id FROM endpoints WHERE account = $1)"
+
+// hasMemberList reports whether a group's list has begun. It may be empty.
+func hasMemberList(ctx context.Context, tx transaction, name string) (begun bool, err error) {
+	err = tx.QueryRowContext(ctx, "SELECT EXISTS (SELECT 1 FROM backlogs WHERE listed = 1 AND "+groupsBacklogs+") OR EXISTS (SELECT 1 FROM joined WHERE name = $2)",
+		subjectColumn(chain.Address{}, name), name).Scan(&begun)
+	return begun, err
+}
+
+// beginMemberList saves the present members of a new endpoint's group, unless it has a list. The file may be half written by the Writer's next transaction.
+func (db *DB) beginMemberList(ctx context.Context, tx transaction, name string) error {
+	if begun, err := hasMemberList(ctx, tx, name); err != nil || begun || name == "" {
+		return err
+	}
+	l, err := loadMemberList(ctx, tx, name)
+	if err != nil {
+		return err
+	}
+	group, sound := db.groups.Latest().Find(name)
+	l.applyDates(group)
+	l.follow(group, sound, Moment{})
+	return l.save(ctx, db, tx)
 }
 
 // followGroups brings up to date the lists of the groups that some endpoints name, and deletes the others.
@@ -218,7 +226,7 @@ func (a *audience) followGroups(ctx context.Context, tx transaction, before *aud
 	}
 	names := slices.Collect(maps.Keys(before.lists))
 	if before.lists == nil {
-		names, err = collect(ctx, tx, func(name *string) []any { return []any{name} }, "SELECT DISTINCT name FROM joined")
+		names, err = collect(ctx, tx, func(name *string) []any { return []any{name} }, "SELECT name FROM joined UNION SELECT name FROM departures")
 	}
 	for i := 0; i < len(names) && err == nil; i++ {
 		if a.lists[names[i]] == nil {
@@ -228,32 +236,33 @@ func (a *audience) followGroups(ctx context.Context, tx transaction, before *aud
 	return err
 }
 
-// followGroup counts an edit that no running index has seen from its date in the file. Without one, it fails.
+// followGroup counts an edit from when this process saw it, or else from its date in the file. Any other leaves a doubt.
 func (a *audience) followGroup(ctx context.Context, tx transaction, before *audience, name string, p *Progress) (list *memberList, err error) {
 	list = before.lists[name]
-	resumes := list == nil
-	if resumes || len(list.joined) == 0 {
+	begun := true
+	if list == nil || len(list.joined) == 0 {
+		if begun, err = hasMemberList(ctx, tx, name); err != nil {
+			return nil, err
+		}
 		if list, err = loadMemberList(ctx, tx, name); err != nil {
 			return nil, err
 		}
 	}
 	now := Moment{p.RunningSeq(p.Locked), p.Time}
-	if fault, found := list.joined[anybody]; found || len(list.joined) == 0 { // Those of the first reading have always been members.
+	if fault, found := list.joined[anybody]; found || !begun { // Those of the first reading have always been members.
 		now = fault
 	}
-	if err := list.replay(ctx, a.db, tx, a.edits[name], now, p); err != nil {
+	group, sound := a.groups.Find(name)
+	list.replay(a.edits[name], now, p)
+	list.settleDoubts(group)
+	if list.applyDates(group); !list.compared && sound && begun && now != (Moment{}) {
+		list.doubtUndated(group, now)
+	}
+	list.compared = list.compared || sound
+	list.follow(group, sound, now)
+	if err := list.save(ctx, a.db, tx); err != nil {
 		return nil, err
 	}
-	group, sound := a.groups.Find(name)
-	if group != nil {
-		if err := list.replay(ctx, a.db, tx, list.unseenEdits(group, a.edits[name], p), now, p); err != nil {
-			return nil, err
-		}
-	}
-	if resumes && sound && now != (Moment{}) {
-		if err := list.refuseUndated(group, a.edits[name], min(now.Time, p.FinalTime)); err != nil {
-			return nil, err
-		}
-	}
-	return list, list.follow(ctx, a.db, tx, a.groups, now)
+	_, err = tx.ExecContext(ctx, "UPDATE backlogs SET listed = 1 WHERE listed = 0 AND "+groupsBacklogs, subjectColumn(chain.Address{}, name))
+	return list, err
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"math"
 	"slices"
-	"time"
 
 	"kestrel/api"
 	"kestrel/chain"
@@ -72,11 +71,7 @@ func (w *Writer) addMissedHolds(ctx context.Context, tx transaction, owed map[st
 func (a *audience) holdsOwed(holds []dueHold, since map[string]int64) map[string][]int64 {
 	owed := map[string][]int64{}
 	for _, hold := range holds {
-		endpoints := slices.Clip(a.paused)
-		for _, e := range slices.Concat(a.of[hold.payer], a.of[hold.payee]) {
-			endpoints = append(endpoints, e.ID)
-		}
-		for _, endpoint := range endpoints {
+		for _, endpoint := range slices.Concat(a.paused, a.everOf(hold.payer), a.everOf(hold.payee)) {
 			if second, found := since[endpoint]; found && hold.second > second {
 				owed[endpoint] = append(owed[endpoint], hold.position)
 			}
@@ -88,9 +83,7 @@ func (a *audience) holdsOwed(holds []dueHold, since map[string]int64) map[string
 func (w *Writer) missRequest(ctx context.Context, tx transaction, payee chain.Address, uri string) error {
 	a := &w.outbox.audience
 	for _, endpoint := range slices.Concat(a.paused, a.behindOn(payee)) {
-		_, err := tx.ExecContext(ctx, `INSERT INTO missed (endpoint, hold, uri, noted_ms) VALUES ($1, 0, $2, $3)
-			ON CONFLICT (endpoint, hold, uri) DO UPDATE SET noted_ms = excluded.noted_ms`, endpoint, uri, int64(w.progress.Time))
-		if err != nil {
+		if err := addMissed(ctx, tx, "VALUES ($1, 0, $2)", endpoint, uri); err != nil {
 			return err
 		}
 	}
@@ -113,11 +106,7 @@ func (w *Writer) announceMissed(ctx context.Context, tx transaction) error {
 	if err != nil {
 		return err
 	}
-	joinedBy := func(latest api.Timestamp) listeners {
-		return func(account chain.Address, _ time.Time) []*Endpoint {
-			return slices.DeleteFunc(slices.Clone(a.of[account]), func(e *Endpoint) bool { return e.ID != endpoint || e.joined.Time > latest })
-		}
-	}
+	to := func(account chain.Address, end *api.Receipt) []*Endpoint { return withID(a.at(account, end), endpoint) }
 	return w.outbox.withoutRepeats(ctx, w.view(tx), endpoint, func() error {
 		var holds []int64
 		for _, r := range rows {
@@ -125,26 +114,25 @@ func (w *Writer) announceMissed(ctx context.Context, tx transaction) error {
 				holds = append(holds, r.hold)
 			} else if request, err := chain.ParseRequest(r.uri); err != nil {
 				return err
-			} else if _, err := w.announceEnd(ctx, tx, request, joinedBy(r.noted), w.progress.swept == 0); err != nil {
+			} else if _, err := w.announceEnd(ctx, tx, request, to, w.progress.swept == 0); err != nil {
 				return err
 			}
 		}
-		return w.announceExpired(ctx, tx, holds, joinedBy(w.progress.Time))
+		return w.announceExpired(ctx, tx, holds, to)
 	})
 }
 
 // A missedEnd is a hold's position, or else a request.
 type missedEnd struct {
-	hold  int64
-	uri   string
-	noted api.Timestamp
+	hold int64
+	uri  string
 }
 
 // takeMissed returns the next ends that the first resumed endpoint has missed. A paused one keeps them, for the members that it may yet gain.
 func (a *audience) takeMissed(ctx context.Context, tx transaction) ([]missedEnd, error) {
 	endpoint := a.resumed[0]
-	ends, err := collect(ctx, tx, func(e *missedEnd) []any { return []any{&e.hold, &e.uri, &e.noted} },
-		"SELECT hold, uri, COALESCE(noted_ms, 0) FROM missed WHERE endpoint = $1 AND (hold, uri) > ($2, $3) ORDER BY hold, uri LIMIT $4", endpoint, a.taken.hold, a.taken.uri, missedAtOnce)
+	ends, err := collect(ctx, tx, func(e *missedEnd) []any { return []any{&e.hold, &e.uri} },
+		"SELECT hold, uri FROM missed WHERE endpoint = $1 AND (hold, uri) > ($2, $3) ORDER BY hold, uri LIMIT $4", endpoint, a.taken.hold, a.taken.uri, missedAtOnce)
 	if len(ends) < missedAtOnce {
 		a.resumed, a.taken = a.resumed[1:], missedEnd{}
 	} else {

@@ -25,10 +25,15 @@ type outbox struct {
 	owing     bool
 	numbering *Numbering
 
-	// rows wait to be inserted, and topics has that of each.
-	rows     [][]any
-	topics   []topic
+	// made wait to be inserted.
+	made     []newMessage
 	notified map[string]uint64
+}
+
+type newMessage struct {
+	topic
+	row      []any
+	withheld bool
 }
 
 var messageColumns = []string{"endpoint", "sequence", "id", "type", "seq", "time_ms", "payment", "body", "priority", "member"}
@@ -41,7 +46,9 @@ func (o *outbox) refresh(ctx context.Context, tx transaction, version uint64, p 
 		return false, nil
 	}
 	o.audience, err = o.audience.next(ctx, tx, groups, edits, version, p)
-	o.owing = true
+	if o.owing = true; err == nil {
+		err = o.releaseWithheld(ctx, tx)
+	}
 	o.known.Store(int64(o.audience.endpoints))
 	return true, err
 }
@@ -58,10 +65,10 @@ func (o *outbox) announce(about *entry, count *uint64) {
 	}
 }
 
-// tell adds the message about a paid payment, if there is one for an account, and the endpoint was there for it by then.
+// tell adds the message about a paid payment, if there is one for an account, and the endpoint was there by then.
 func (o *outbox) tell(e *Endpoint, account chain.Address, r *api.Receipt, isRefund bool, count *uint64) {
 	kind, moved := webhookFor(account, r)
-	if kind == "" || !e.Added.precedes(o.numbering, r) || !e.joined.precedes(o.numbering, r) {
+	if kind == "" || !e.Added.precedes(o.numbering, r) {
 		return
 	}
 	payment := api.IndexedPayment{Receipt: *r, Level: e.Level, IsRefund: isRefund}
@@ -71,7 +78,7 @@ func (o *outbox) tell(e *Endpoint, account chain.Address, r *api.Receipt, isRefu
 	spellOut(&payment)
 	payment.NoteReceived(account)
 	o.numbering.Localize(&payment)
-	o.add(e.recipient(account), r.Seq, api.Webhook{Type: kind, Timestamp: r.Time.Time(), Payment: &payment}, priorityOf(moved), count)
+	o.addFor(e, account, r.Seq, api.Webhook{Type: kind, Timestamp: r.Time.Time(), Payment: &payment}, priorityOf(moved), count)
 }
 
 // webhookFor returns the type of the message about a paid payment that an account gets, if any, and how much of its money moved.
@@ -110,6 +117,12 @@ func webhookFor(account chain.Address, r *api.Receipt) (kind string, moved chain
 	return kind, most.amount
 }
 
+// addFor takes an endpoint as audience.at has returned it.
+func (o *outbox) addFor(e *Endpoint, account chain.Address, seq uint64, message api.Webhook, priority int64, count *uint64) {
+	o.add(e.recipient(account), seq, message, priority, count)
+	o.made[len(o.made)-1].withheld = e.doubtful
+}
+
 func (o *outbox) add(to recipient, seq uint64, message api.Webhook, priority int64, count *uint64) {
 	*count++
 	message.Sequence, message.Account = *count, to.member
@@ -120,11 +133,23 @@ func (o *outbox) add(to recipient, seq uint64, message api.Webhook, priority int
 		message.Recheck.ID = sha256.Sum256([]byte(id))
 	}
 	body, _ := json.Marshal(&message) // It came from JSON, so it can be encoded.
-	o.rows = append(o.rows, []any{
+	o.made = append(o.made, newMessage{topic: topic{to, message.Type, payment, message.Timestamp.UnixMilli()}, row: []any{
 		to.endpoint, int64(*count), id, message.Type, int64(seq), message.Timestamp.UnixMilli(), payment[:], string(body), priority, to.memberColumn(),
-	})
-	o.topics = append(o.topics, topic{to, message.Type, payment, message.Timestamp.UnixMilli()})
+	}})
 	o.notified[to.endpoint] = max(o.notified[to.endpoint], seq)
+}
+
+// take returns the rows that wait to be inserted.
+func (o *outbox) take() (messages, withheld [][]any) {
+	for i := range o.made {
+		if m := &o.made[i]; m.withheld {
+			withheld = append(withheld, m.row)
+		} else {
+			messages = append(messages, m.row)
+		}
+	}
+	o.made = nil
+	return messages, withheld
 }
 
 // revocationPriority is above that of any amount.
@@ -157,7 +182,9 @@ func messageID(endpoint string, message *api.Webhook) string {
 // deleted. Provisional ones may have been sent: each is cancelled, so that it is not sent again, and is followed by a revocation.
 func (o *outbox) revoke(ctx context.Context, tx transaction, seq uint64, count *uint64) error {
 	const affected = " WHERE seq > $1 AND type <> '" + api.WebhookRevoked + "' AND state <> 'cancelled'"
-	if _, err := tx.ExecContext(ctx, "DELETE FROM messages"+affected+" AND endpoint NOT IN (SELECT id FROM endpoints WHERE level = 'provisional')", seq); err != nil {
+	err := execAll(ctx, tx, []any{"DELETE FROM withheld WHERE seq > $1", seq},
+		[]any{"DELETE FROM messages" + affected + " AND endpoint NOT IN (SELECT id FROM endpoints WHERE level = 'provisional')", seq})
+	if err != nil {
 		return err
 	}
 	return o.takeBack(ctx, tx, seq, false, count, "UPDATE messages SET state = 'cancelled'"+affected+" RETURNING endpoint, member, payment, time_ms", seq)

@@ -75,13 +75,13 @@ func (postgres) lockSchema(ctx context.Context, tx *sql.Tx) error {
 }
 
 // tables lists all but that of the migrations.
-const tables = "progress, partials, segments, payments, parties, totals, endpoints, messages, backlogs, lost, holds, requests, books, members, flows, missed, joined, departures, pauses, dropped_payments, refund_log"
+const tables = "progress, partials, segments, payments, parties, totals, endpoints, messages, backlogs, lost, holds, requests, books, members, flows, missed, joined, departures, pauses, dropped_payments, refund_log, withheld"
 
 // checkRestored fails while a restore that is not one transaction has tables left to fill: it gives each its key only after its rows.
 // The rows of endpoints may come at any time, and progress has no key, but is of no use while it is empty.
 // With --data-only the keys stay, so it also looks for pg_restore itself. A plain dump needs no such care: it loads segments after all that an answer needs.
 const checkRestored = `DO $$ BEGIN
-	IF (SELECT COUNT(*) FROM pg_index WHERE indisprimary AND indrelid = ANY('{partials, segments, payments, parties, totals, messages, backlogs, lost, holds, requests, books, members, flows, missed, joined, departures, pauses, dropped_payments, refund_log}'::regclass[])) < 19 THEN
+	IF (SELECT COUNT(*) FROM pg_index WHERE indisprimary AND indrelid = ANY('{partials, segments, payments, parties, totals, messages, backlogs, lost, holds, requests, books, members, flows, missed, joined, departures, pauses, dropped_payments, refund_log, withheld}'::regclass[])) < 20 THEN
 		RAISE 'a table lacks its primary key, as it does until a restore has ended';
 	END IF;
 	IF has_function_privilege('pg_stat_get_activity(integer)', 'EXECUTE') THEN

@@ -18,18 +18,19 @@ type topic struct {
 // withoutRepeats keeps those of the messages that announce makes for an endpoint which it has not had yet.
 // A backlog may cover a time in which the endpoint was told of some of its members.
 func (o *outbox) withoutRepeats(ctx context.Context, view *View, endpoint string, announce func() error) error {
-	first := len(o.rows)
-	if err := announce(); err != nil || len(o.rows) == first {
+	first := len(o.made)
+	if err := announce(); err != nil || len(o.made) == first {
 		return err
 	}
 	var times []int64
-	for _, t := range o.topics[first:] {
-		times = append(times, t.time)
+	for i := range o.made[first:] {
+		times = append(times, o.made[first+i].time)
 	}
 	// The concatenation keeps the database from walking all the endpoint's messages.
 	s := &statement{dialect: view.dialect}
-	text := "SELECT endpoint, member, type, payment, time_ms FROM messages WHERE " + oneOf(s, "time_ms", slices.Compact(times)) +
-		" AND endpoint || '' = " + s.arg(endpoint) + " AND state <> 'cancelled'"
+	where := oneOf(s, "time_ms", slices.Compact(times)) + " AND endpoint || '' = " + s.arg(endpoint)
+	const columns = "SELECT endpoint, member, type, payment, time_ms FROM "
+	text := columns + "messages WHERE " + where + " AND state <> 'cancelled' UNION ALL " + columns + "withheld WHERE " + where
 	made, err := collect(ctx, view.tx, func(t *topic) []any {
 		return []any{&t.endpoint, bytesInto(t.member[:]), &t.kind, bytesInto(t.payment[:]), &t.time}
 	}, text, s.args...)
@@ -37,13 +38,6 @@ func (o *outbox) withoutRepeats(ctx context.Context, view *View, endpoint string
 	for _, t := range made {
 		told[t] = true
 	}
-	kept := first
-	for i := first; i < len(o.rows); i++ {
-		if !told[o.topics[i]] {
-			o.rows[kept], o.topics[kept] = o.rows[i], o.topics[i]
-			kept++
-		}
-	}
-	o.rows, o.topics = o.rows[:kept], o.topics[:kept]
+	o.made = o.made[:first+len(slices.DeleteFunc(o.made[first:], func(m newMessage) bool { return told[m.topic] }))]
 	return err
 }

@@ -136,11 +136,11 @@ func (w *Writer) announceEnd(ctx context.Context, tx transaction, request chain.
 	case !view.KnowsRequest(request):
 		return 0, nil
 	}
-	for _, e := range to(request.Payee, message.Timestamp) {
+	for _, e := range to(request.Payee, endAt(api.Timestamp(message.Timestamp.UnixMilli()))) {
 		if end.Payment != nil {
 			end.Payment.Level = max(chain.Final, e.Level)
 		}
-		w.outbox.add(e.recipient(request.Payee), w.progress.Final, message, priorityOf(moved), &w.progress.messages)
+		w.outbox.addFor(e, request.Payee, w.progress.Final, message, priorityOf(moved), &w.progress.messages)
 	}
 	return 0, nil
 }
@@ -148,7 +148,8 @@ func (w *Writer) announceEnd(ctx context.Context, tx transaction, request chain.
 // watchAgain puts back the requests whose ends were announced after a seq. A successor that lacks those blocks may have another end, or the same.
 func watchAgain(ctx context.Context, tx transaction, seq uint64) error {
 	bodies, err := collect(ctx, tx, func(body *[]byte) []any { return []any{body} },
-		"SELECT body FROM messages WHERE seq > $1 AND type IN ($2, $3) AND state <> 'cancelled'", seq, api.WebhookRequestPaid, api.WebhookRequestExpired)
+		"SELECT body FROM messages WHERE seq > $1 AND type IN ($2, $3) AND state <> 'cancelled' UNION ALL SELECT body FROM withheld WHERE seq > $1 AND type IN ($2, $3)",
+		seq, api.WebhookRequestPaid, api.WebhookRequestExpired)
 	for i := 0; i < len(bodies) && err == nil; i++ {
 		var message api.Webhook
 		if err = json.Unmarshal(bodies[i], &message); err == nil {

@@ -388,20 +388,20 @@ func (w *Writer) flush(ctx context.Context, tx transaction) error {
 
 // flushRows inserts what only the Writer's own transaction may.
 func (w *Writer) flushRows(ctx context.Context, tx transaction) error {
+	messages, withheld := w.outbox.take()
 	for _, table := range []struct {
 		name    string
 		columns []string
 		rows    *[][]any
 	}{
 		{"partials", partialColumns, &w.partials}, {"holds", holdColumns, &w.holds},
-		{"refund_log", refundLogColumns, &w.refunds}, {"messages", messageColumns, &w.outbox.rows},
+		{"refund_log", refundLogColumns, &w.refunds}, {"messages", messageColumns, &messages}, {"withheld", messageColumns, &withheld},
 	} {
 		if err := w.db.insertRows(ctx, tx, table.name, table.columns, listed(*table.rows)); err != nil {
 			return err
 		}
 		*table.rows = nil
 	}
-	w.outbox.topics = nil
 	return nil
 }
 
