@@ -265,6 +265,7 @@ func TestAnIndexThatHasSkippedThePastCountsItsRefundsAndRefundsLaterSales(t *tes
 		c.source, c.conflictFile = c.source+"2", c.conflictFile+"2"
 		c.open(func(config *index.Config) { config.SkipPast = true })
 		late := c.index
+		time.Sleep(2 * time.Second) // A sale that expires with one whose refund it has skipped shares that one's book.
 		c.fails("where this index begins")(c.refund(c.AccountKeys[1], skipped, 1, "cake"))
 		c.index = whole
 		refund := c.gives(1)(c.refund(c.AccountKeys[1], skipped, 1, "cake"))
