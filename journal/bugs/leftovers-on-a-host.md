@@ -12,9 +12,10 @@
 
 **Cause.** Each trace said too little. The records named no key, the data folder's mark outlived its anchor, and one row stood both for "awaits its archives" and for "has none".
 
-**Fix.** A validator without an anchor notes its key beside its records. One with an unused anchor and an empty or restored disk deletes records that do not name its key.
+**Fix.** A validator without an anchor notes its key beside its records. One with an unused anchor and an empty or restored disk deletes records that name another key.
+At first it also deleted those that named none. An independent test of the upgrade then undid a final payment: the records of 0.4.0 name no key, and were all that stopped a mistaken `resume --first` after the disks were lost.
 The mark lapses once the host's note is whole again, which only a run without the anchor brings about. A folder that never had archives no longer gets that row. A row of its own would have changed the format.
 
-**Cost.** One more small file in `record-dir`. On a folder that never had archives, `prune-copies = 0` takes effect without `confirm-retain`. If a key ran without its unused anchor under an earlier build, and then lost that disk, the anchor no longer notices.
+**Cost.** One more small file in `record-dir`. On a folder that never had archives, `prune-copies = 0` takes effect without `confirm-retain`. A former key's records from 0.4.0 still spoil a new anchor, so empty `record-dir` when you give a host a new key.
 
 **Test.** `TestOnlyItsOwnKeysRecordsSpoilAnUnusedAnchor` and `TestAValidatorThatWentBackFromItsAnchorIsUpgradedAgain` in `internal/node/validator`, and `TestOnlyAFolderThatHasHadArchivesAsksForThem` in `internal/node/daemon`.

@@ -152,10 +152,11 @@ func TestAValidatorThatWentBackFromItsAnchorIsUpgradedAgain(t *testing.T) {
 }
 
 func TestOnlyItsOwnKeysRecordsSpoilAnUnusedAnchor(t *testing.T) {
-	for name, test := range map[string]struct{ ownKey, ownDisk, spoiled bool }{
-		"a former key's":               {},
-		"its own":                      {ownKey: true, spoiled: true},
-		"an earlier build's, and used": {ownDisk: true, spoiled: true},
+	for name, test := range map[string]struct{ ownKey, ownDisk, unnamed, spoiled bool }{
+		"a former key's":          {},
+		"its own":                 {ownKey: true, spoiled: true},
+		"another key's, and used": {ownDisk: true, spoiled: true},
+		"an earlier build's":      {ownKey: true, unnamed: true, spoiled: true},
 	} {
 		memnet.Run(t, name, func(t *testing.T) {
 			n := newHosts(t, 3)
@@ -163,6 +164,9 @@ func TestOnlyItsOwnKeysRecordsSpoilAnUnusedAnchor(t *testing.T) {
 			dir, data, key := t.TempDir(), t.TempDir(), n.NewValidatorKey()
 			if test.ownKey {
 				key = n.ValidatorKeys[0]
+			}
+			if test.unnamed {
+				n.check(os.Remove(strings.TrimSuffix(n.progressPath(0), "last") + "owner"))
 			}
 			if test.ownDisk {
 				data = n.members[0].dir

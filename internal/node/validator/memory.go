@@ -44,7 +44,7 @@ func (n *node) recollect() (err error) {
 }
 
 // claimRecords notes whose the host's records are, if it keeps them. Beside an unused anchor it deletes those of a former key, which would pass for a run without that anchor.
-// Earlier builds noted no key, so a disk that has been used must show such a run too.
+// Records that name no key, as those of 0.4.0, may be this key's, and so they stay.
 func (n *node) claimRecords(disk chainlog.Disk) error {
 	owner := recordFile[chain.PublicKey]{path: recordPath(n.RecordPrefix, n.Genesis.Network.ID, "owner")}
 	if n.anchor == nil {
@@ -54,7 +54,7 @@ func (n *node) claimRecords(disk chainlog.Disk) error {
 		return nil
 	}
 	state, unused := n.anchor.State(), disk.Head == 0 || isRetired(n.Data)
-	if state.Stage != signstate.Fresh || !unused || owner.read() == state.Born {
+	if noted := owner.read(); state.Stage != signstate.Fresh || !unused || noted == state.Born || noted == (chain.PublicKey{}) {
 		return nil
 	}
 	if err := errors.Join(n.progress.remove(), n.sealing.notes.remove()); err != nil {

@@ -93,7 +93,8 @@ func TestAFolderWritesNothingToABucketThatIsNotItsOwn(t *testing.T) {
 		own := a.bucket
 		a.bucket = new(buckettest.Fake)
 		a = a.restarted()
-		if a.grow(100); a.offload() == nil || len(a.bucket.Names("")) > 0 {
+		_, unnamed := a.BucketName(t.Context(), 1)
+		if a.grow(100); a.offload() == nil || unnamed == nil || len(a.bucket.Names("")) > 0 {
 			t.Errorf("it has written %d objects", len(a.bucket.Names("")))
 		}
 		a.bucket = own

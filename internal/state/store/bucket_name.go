@@ -33,6 +33,9 @@ func (s *Store) BucketName(ctx context.Context, proposed uint64) (uint64, error)
 			return name, nil
 		}
 	}
+	if err := (&Offloader{store: s, volumes: s.volumes, remote: s.remote}).recognizeBucket(ctx); err != nil {
+		return 0, err
+	}
 	const text = "Archives that find the same name here count as one copy of the history.\n"
 	return proposed, s.remote.bucket.Put(ctx, fmt.Sprintf("%s%016x", folder, proposed), io.NewSectionReader(strings.NewReader(text), 0, int64(len(text))))
 }
