@@ -23,6 +23,7 @@ import (
 // A disaster is a fork. Each side has made payments of its own final, and the losing one is the shorter.
 type disaster struct {
 	*rpctest.Cluster
+	net                  *memnet.Net
 	t                    *testing.T
 	ctx                  context.Context
 	losing, chosen       *rpctest.Node
@@ -37,7 +38,8 @@ func onDisasterWith(t *testing.T, limits rpc.Limits, test func(*testing.T, *disa
 	memnet.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 		defer cancel()
-		d := &disaster{Cluster: rpctest.StartIn(chain.LatestProtocol, memnet.New(), 2, limits), t: t, ctx: ctx}
+		network := memnet.New()
+		d := &disaster{Cluster: rpctest.StartIn(chain.LatestProtocol, network, 2, limits), net: network, t: t, ctx: ctx}
 		t.Cleanup(d.Close)
 		d.losing, d.chosen, d.kept, d.lost, d.declined = d.Nodes[0], d.Nodes[1], d.purchase(5), d.purchase(7), d.purchase(1<<60)
 		d.losing.Finalize(d.lost.Purchase)
@@ -146,6 +148,18 @@ func TestANodeThatRunsOnIsNotBelievedOnceAnotherHasShownTheEnd(t *testing.T) {
 				}
 			}
 		}
+	})
+}
+
+func TestANodeThatRefusesASendForTheEndGetsToProveThat(t *testing.T) {
+	onDisaster(t, func(t *testing.T, d *disaster) {
+		witness := (&fixture{Cluster: d.Cluster, t: t, net: d.net}).alteringAt(d.chosen.URL, api.MethodStatus, func(status any) any {
+			delete(status.(map[string]any), "ended") // The client hears that too late.
+			return status
+		})
+		c := d.connect(witness, d.losing.URL)
+		must(t, d.chosen.EndChain())
+		equal(t, errors.Is(d.misleading()["Pay"](c), client.ErrEnded), true)
 	})
 }
 

@@ -10,6 +10,8 @@
 
 **Fix.** After `never` to a question, a payment goes on to the other nodes. A send's refusal for good takes two nodes, if two are listed. A till reports an error once, and goes back to the nodes until the tap is settled. The Java till takes no status from a node that has not shown its genesis.
 
+The first version also passed over a node that refused a send as `chain_ended`, and so believed one that ran on. That node now gets to prove the end: `TestANodeThatRefusesASendForTheEndGetsToProveThat`.
+
 **Cost.** A purchase that no node takes is signed and sent once more.
 
 **Test.** `TestOneNodesErrorEndsNoTap`, the recorded case of a refusal that no node would lift, the SDK's `card-state.test.ts`, and Java's `testANodeOfAnotherChainGivesNoStamp`.

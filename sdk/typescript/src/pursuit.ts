@@ -438,7 +438,7 @@ export class Pursuit {
       // Ask for the time afresh, because ours is behind if the device has slept unnoticed.
       await abortable(nodes.askTime(link), signal);
       if ((this.#lifeMs ?? 0) > CLOCK_ERROR_MS) throw new KestrelError("the lane's clock is ahead of the chain's");
-    } else if (refusal.retry !== "never") {
+    } else if (!saysNever(refusal)) {
       throw refusal;
     } else if (refusal.stale || refusal.reason === "no_such_lane") {
       throw new StaleError(); // It judges by an old state: we sign only for lanes that are proven.

@@ -4,8 +4,9 @@ import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
 import * as sdk from "../src/index.js";
 import { signEnd, signRestart, signSuccessor } from "./acts.js";
-import { type Script, accepted, as_of, connect, finalBlock, refusal, serve, settled } from "./scripted.js";
+import { type Script, accepted, as_of, connect, finalBlock, play, refusal, serve, settled } from "./scripted.js";
 import { network, payer, purchase, vectors } from "./vectors.js";
+import { Virtual } from "./virtual.js";
 
 const operators = [sdk.Key.fromSeed(vectors.keys.operator.seed)];
 const [first, base] = vectors.headers.map(({ header }: { header: sdk.Header }) => header);
@@ -56,6 +57,17 @@ async function adopt(t: TestContext, ...parents: Script[]): Promise<sdk.Client> 
   t.after(() => client.close());
   return client;
 }
+
+test("a node that refuses a send for the end gets to prove that, before one that runs on is asked", async (t) => {
+  const status = () => ({ lane: 0, slot: first.slot, as_of });
+  const witness = ended({ end: signEnd(network, operators) }, { kestrel_status: status });
+  const runsOn = { kestrel_send: () => accepted, kestrel_payment: () => settled("final") };
+  const virtual = new Virtual(t);
+  const urls = [witness, runsOn].map((script, lane) => virtual.listen(play(lane, script)));
+  const client = await virtual.until(sdk.Client.connect({ urls }));
+  t.after(() => client.close());
+  await assert.rejects(virtual.until(client.pay(payer, purchase(0))), (error) => !!sdk.endedBy(error));
+});
 
 test("every call that would mislead reports the end, with the successor and the base", async (t) => {
   const client = await connect(t, ended());
