@@ -10,6 +10,7 @@ import (
 	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/node/rpc"
 )
@@ -108,5 +109,28 @@ func TestANodeThatTellsAnEarlyTimeCannotCallAPaidRequestExpired(t *testing.T) {
 		if err := errorOf(f.PayRequest(ctx, f.AccountKeys[0], request, client.PayOptions{Extra: 1})); client.SafeToPayAfresh(err) {
 			t.Errorf("got %v", err)
 		}
+	})
+}
+
+func TestKnownIssueASlowClockLetsANodePassOffAnOldDecline(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := startForgetful(t, 1000, rpc.Limits{})
+		f.skip(8 * time.Second)
+		request := f.sell(client.Sale{Amount: chaintest.Funds + 1})
+		equal(t, declinedFor(errorOf(f.payRequest(0, request, 0))), chain.InsufficientFunds)
+		f.topUp()
+		must(t, errorOf(f.payRequest(0, request, 0)))
+		liar := f.alteringAt(f.altering(api.MethodRequest, callingOpen), api.MethodStatus, func(result any) any {
+			result.(map[string]any)["slot"] = chain.SlotAt(time.Now())
+			return result
+		})
+		f.connectTo(f.alteringAt(liar, api.MethodSend, func(result any) any {
+			result.(map[string]any)["acceptance"] = api.Acceptance{LastSlot: chain.SlotAt(time.Now())}
+			return result
+		}))
+		ctx, cancel := context.WithTimeout(f.ctx, 5*time.Second)
+		defer cancel()
+		_, err := f.PayRequest(ctx, f.AccountKeys[0], request, client.PayOptions{})
+		knownissue.Expect(t, "a paid request is called declined", client.SafeToPayAfresh(err))
 	})
 }

@@ -50,6 +50,17 @@ func TestAPayerCallsOffAnUndecidedRun(t *testing.T) {
 	})
 }
 
+func TestTheReceiptOfAnAttemptThatCameSecondIsNoNo(t *testing.T) {
+	inLatestProtocol(t, func(t *testing.T, w *wallet) {
+		uri := w.newRequest("--amount 1")
+		w.expectAt(uri, "pay --key KEY", 0, "final")
+		request, _ := chain.ParseRequest(uri)
+		second, _ := request.Attempt(chain.Attempt{Payer: w.Address(0), Retry: 1})
+		w.BetweenSteps(func() { w.Proposer.Finalize(second) })
+		w.expect("receipt --json "+w.ID(second).String(), exitUndecided, `"outcome":"undecided","reason":"already_paid"`)
+	})
+}
+
 func TestADeniedKeyIsWarnedAndCallsOffItsUseOfACode(t *testing.T) {
 	inLatestProtocol(t, func(t *testing.T, w *wallet) {
 		if err := keyfile.Save(w.key+".phone", w.AccountKeys[2]); err != nil {

@@ -12,4 +12,4 @@
 
 **Cost.** 37 bytes in each answer.
 
-**Test.** The index's test of its page checks the header.
+**Test.** `TestTheExplorerIsServed`.
