@@ -84,6 +84,7 @@ func tidy(ctx context.Context, config Config, db *database.DB, scope database.Sc
 		{"look for restored endpoints", func(ctx context.Context) (bool, error) { return false, db.NoticeEndpoints(ctx) }},
 		{"serve every group", func(context.Context) (bool, error) { return false, scope.CheckGroups(config.Groups.All()...) }},
 		{"send every group's webhooks", func(ctx context.Context) (bool, error) { return false, db.CheckWithheld(ctx) }},
+		{"leave a hung server", func(ctx context.Context) (bool, error) { db.LeaveHungServer(ctx); return false, nil }},
 		{"save totals", db.SaveTotals},
 		{"delete dropped payments", db.Sweep},
 		{"delete dropped totals", db.SweepTotals},

@@ -25,6 +25,8 @@ var servers = dial.Race[driver.Conn]{HeadStart: time.Second, Discard: func(loser
 type connector struct {
 	config  pgx.ConnConfig
 	options []stdlib.OptionOpenDB
+	// won is given each connection that wins.
+	won func(*pgconn.PgConn)
 }
 
 func (connector) Driver() driver.Driver { return stdlib.GetDefaultDriver() }
@@ -42,6 +44,9 @@ func (c connector) Connect(ctx context.Context) (driver.Conn, error) {
 	conn, failures := servers.First(ctx, fmt.Sprint(hosts), hosts, func(ctx context.Context, host string) (driver.Conn, error) {
 		return c.connectHost(ctx, host, ways[host])
 	})
+	if made, ok := conn.(*stdlib.Conn); ok {
+		c.won(made.Conn().PgConn())
+	}
 	return conn, errors.Join(failures...)
 }
 

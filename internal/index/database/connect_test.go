@@ -2,13 +2,17 @@ package database
 
 import (
 	"context"
+	"database/sql"
 	"net"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
+
+	"kestrel/internal/lab/pgtest"
 )
 
 // acceptLogin plays a server that lets anybody in.
@@ -49,4 +53,32 @@ func TestASilentFirstHostCostsOneConnectionASecond(t *testing.T) {
 			defer conn.Close()
 		}
 	})
+}
+
+func TestACallThatWaitsForAHungServerEndsOnceAnotherHasTakenOver(t *testing.T) {
+	old, next := pgtest.Start(t), pgtest.Start(t)
+	_, nextHost, _ := strings.Cut(next.URL, "host=")
+	db, err := Open(Config{Source: old.URL + "," + nextHost})
+	check(t, err)
+	defer db.Close()
+	var hanging []int
+	for _, pool := range []*sql.DB{db.reads, db.writes} {
+		var backend int
+		check(t, pool.QueryRowContext(t.Context(), "SELECT pg_backend_pid()").Scan(&backend))
+		hanging = append(hanging, backend)
+	}
+	waiting, err := db.writes.BeginTx(t.Context(), nil)
+	check(t, err)
+	defer old.Hang(hanging...)()
+	ended := make(chan error, 1)
+	go func() { ended <- waiting.Commit() }()
+	for deadline := time.Now().Add(time.Minute); len(ended) == 0; time.Sleep(10 * time.Millisecond) {
+		if db.LeaveHungServer(t.Context()); time.Now().After(deadline) {
+			t.Fatal("the transaction still waits")
+		}
+	}
+	var host string
+	if check(t, db.writes.QueryRowContext(t.Context(), "SHOW unix_socket_directories").Scan(&host)); <-ended == nil || host != nextHost {
+		t.Errorf("it writes to %s", host)
+	}
 }

@@ -59,7 +59,7 @@ func (p postgres) config() (*pgx.ConnConfig, error) {
 	// An index that vanishes in mid-transaction must not keep its successor waiting for the lock on progress.
 	config.RuntimeParams["idle_in_transaction_session_timeout"] = "60s"
 	// Nor may a connection that has gone silent, as after a failover, keep either end waiting.
-	config.DialFunc = postgresDialer.DialContext
+	config.DialFunc, config.ValidateConnect = postgresDialer.DialContext, identifying(config.ValidateConnect)
 	config.ConnectTimeout = cmp.Or(config.ConnectTimeout, deadAfter)
 	config.RuntimeParams["tcp_keepalives_idle"], config.RuntimeParams["tcp_keepalives_interval"], config.RuntimeParams["tcp_keepalives_count"] = "5", "1", "5"
 	return config, nil

@@ -95,3 +95,14 @@ func (s *Server) Crash() {
 		s.process = nil
 	}
 }
+
+// Hang stops the server and some of its connections' processes, until the result is called.
+func (s *Server) Hang(backends ...int) (resume func()) {
+	signal := func(signal syscall.Signal) {
+		for _, pid := range append([]int{s.process.Process.Pid}, backends...) {
+			_ = syscall.Kill(pid, signal)
+		}
+	}
+	signal(syscall.SIGSTOP)
+	return func() { signal(syscall.SIGCONT) }
+}
