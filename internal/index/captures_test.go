@@ -1,6 +1,7 @@
 package index_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/client"
+	"kestrel/internal/index"
 	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/lab/rpctest"
@@ -300,6 +302,39 @@ func TestARestoredEndpointHearsOfTheHoldsThatHaveExpiredSinceItWasAdded(t *testi
 		want := []string{"hold.expired ends later", "hold.expired placed before", "hold.expired placed since", "hold.placed placed since"}
 		if slices.Sort(told); !slices.Equal(told, want) {
 			t.Errorf("the endpoint was told %q", told)
+		}
+	})
+}
+
+func TestTheSharesListEachDeclinedCaptureOfASpreadAccountOnce(t *testing.T) {
+	onSQLite(t, func(t *testing.T, f *fixture) {
+		f.inLatestProtocol()
+		const shares = 3
+		closed, open := f.tab("closed", 20), f.tab("open", 20)
+		f.node.Finalize(closed, open, f.captureOf(closed, 60, false))
+		f.node.Finalize(f.captureOf(closed, 50, false), f.captureOf(open, 500, false))
+		spread, source := []chain.Address{f.Address(guest), f.Address(restaurant), f.Address(waiter)}, f.source
+		list := func(into map[string]int, accounts []chain.Address, scope api.IndexScope) {
+			f.source = fmt.Sprint(source, accounts[0], *cmp.Or(scope.Share, new(api.Share)))
+			s := f.start(func(c *index.Config) { c.Scope = scope }).catchUp()
+			for _, account := range accounts {
+				for _, direction := range []string{"in", "out"} {
+					for _, p := range s.list("/v1/accounts/%v/payments?part=%v&outcome=any&direction=%s", account, scope.Share != nil, direction) {
+						into[fmt.Sprint(slices.Index(spread, account), " ", direction, " ", p.Reference, " ", uint64(p.Total()), " ", p.Reason)]++
+					}
+				}
+			}
+			must(0, s.stop())
+		}
+		want, got := map[string]int{}, map[string]int{}
+		list(want, spread, api.IndexScope{})
+		for _, account := range spread {
+			for share := range uint32(shares) {
+				list(got, []chain.Address{account}, api.IndexScope{Share: &api.Share{Index: share, Of: shares}, Spread: []chain.Address{account}})
+			}
+		}
+		if fmt.Sprint(got) != fmt.Sprint(want) || want["1 out closed 50 hold_closed"] != 1 {
+			t.Errorf("the shares list\n%v\nand a whole index\n%v", got, want)
 		}
 	})
 }

@@ -94,7 +94,8 @@ func (s Scope) partiesOf(r *api.Receipt) []party {
 // hasOtherEnd goes by the first leg that names the party on its side.
 func (s Scope) hasOtherEnd(r *api.Receipt, p party) bool {
 	for leg := range r.Legs() {
-		if p.side == Payee && leg.To == p.account {
+		// The signer of a capture that found no hold is shown as its payer, but nodes go by the payer that it names.
+		if p.side == Payee && leg.To == p.account || p.side == Payer && r.Reason == chain.HoldClosed && leg.From != p.account {
 			return s.inShare(leg.From)
 		} else if p.side == Payer && leg.From == p.account {
 			return s.inShare(leg.To)
