@@ -28,7 +28,7 @@ type Period struct {
 	To   Timestamp `json:"to"`
 	// Complete says that this is all that was asked for. Otherwise To is just after the index's latest final block.
 	Complete bool `json:"complete"`
-	// RefundsIncomplete is as in DayTotals, for entries and settlements.
+	// RefundsIncomplete is as in DayTotals, for entries and settlements. A settlement also has it if such a refund may have been of a fee.
 	RefundsIncomplete bool `json:"refunds_incomplete,omitzero"`
 }
 

@@ -54,6 +54,8 @@ func explainIndex(err error) error {
 		return exitError{err, exitUsage}
 	case refused && failure.Reason == api.IndexBehind:
 		return exitError{err, exitStale}
+	case refused && failure.AsOf != nil && failure.AsOf.Stale: // Its "no" covers only what it has reached.
+		return exitError{fmt.Errorf("%w\n%s", err, strings.TrimSpace(describeAsOf(*failure.AsOf))), exitStale}
 	}
 	return err
 }
@@ -315,7 +317,7 @@ func (t *totalsCommand) Run(ctx context.Context, out io.Writer) error {
 	return show(out, t.JSON, totals, tabulate(rows)+notes+describeCurrency(totals.Currency)+describeAsOf(totals.AsOf))
 }
 
-const refundsIncomplete = "Refunds of payments from before this index's period count as payments.\n"
+const refundsIncomplete = "Refunds of payments from before this index's period may count as payments, and not as refunded fees.\n"
 
 func (t *totalsCommand) ask(ctx context.Context, index *client.Index, days client.Days) (api.DailyTotals, error) {
 	if t.Group == "" {

@@ -225,7 +225,7 @@ func (s *statementCommand) rows(event *api.Event, earlier map[chain.ID]*chain.Re
 	for i := range event.Receipts {
 		if r := &event.Receipts[i]; r.Outcome == chain.Paid {
 			original := earlier[r.Refunds]
-			rows = append(rows, s.rowsOf(r, original != nil && r.Reverses(original) || original == nil && r.Details.OfRefund())...)
+			rows = append(rows, s.rowsOf(r, original != nil && r.Reverses(original))...)
 			earlier[r.ID] = new(r.Receipt)
 		}
 	}

@@ -236,3 +236,24 @@ func TestADropChangesNoLaterRefund(t *testing.T) {
 		}
 	})
 }
+
+func TestAClaimOfASaleThatWasNeverMadeIsNoRefundAfterADrop(t *testing.T) {
+	onSQLite(t, func(t *testing.T, f *fixture) {
+		f.inLatestProtocol()
+		f.moveTo(time.January, 20)
+		sale, madeUp := f.Purchase(0, 1, 5), f.Purchase(2, 1, 5)
+		f.node.Finalize(sale)
+		f.moveTo(time.March, 2)
+		f.node.Finalize()
+		s := f.start(func(c *index.Config) { c.KeepMonths = 1 })
+		s.expectLeft("2020-01-31T10:00:00Z")
+		refund, claim := f.Refund(f.Purchase(1, 0, 5), sale), f.Refund(f.Purchase(1, 2, 5), madeUp)
+		f.node.Finalize(refund, claim)
+		s.catchUp()
+		for id, want := range map[chain.ID]bool{f.ID(refund): true, f.ID(claim): false} {
+			if got := get[api.PaymentAnswer](s, "/v1/payments/%v", id).Payment; got.Outcome != chain.Paid || got.IsRefund != want {
+				t.Errorf("it is %v, and is_refund is not %v", got.Outcome, want)
+			}
+		}
+	})
+}

@@ -19,6 +19,7 @@ import (
 	"kestrel/client"
 	"kestrel/internal/index"
 	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/lab/rpctest"
 	"kestrel/internal/node/rpc"
@@ -205,6 +206,72 @@ func TestLaterSalesOfABusyShopMoveToMoreTrees(t *testing.T) {
 	})
 }
 
+func TestARushOfRefundedTransfersLeavesPurchasesRefundable(t *testing.T) {
+	onSQLite(t, func(t *testing.T, f *fixture) {
+		f.inLatestProtocol()
+		sale := f.Purchase(0, 1, 2)
+		id := f.ID(sale)
+		seq := f.node.Finalize(sale).Header.Seq
+		s, shop, transfer := f.start().catchUp(), f.Address(1), chain.TransferID(chain.Hash{1})
+		for i := range 4 {
+			must(f.sql().Exec("INSERT INTO refund_log VALUES ($1, 0, 4, $2, 1, $3, $4, '')", seq*65536+uint64(i), chain.FirstRefundBook.TreeOf(id), shop[:], transfer[:]))
+		}
+		if book := must(s.client(token).Tally(insisting(t.Context()), id, shop, 0)).Book; book.From == 0 || book.From > id.Expiry() || book.Bits != 8 {
+			t.Errorf("it proposes the book %+v, which the ledger does not let begin", book)
+		}
+	})
+}
+
+func TestASettlementSaysSoIfItCannotTellWhetherARefundWasOfAFee(t *testing.T) {
+	atCounter(t, chain.LatestProtocol, func(c *counter) {
+		skipped, whole, till := c.sell(10), c.index, c.till(chain.MayRefund)
+		c.source, c.conflictFile = c.source+"2", c.conflictFile+"2"
+		c.open(c.withAcme(1), func(config *index.Config) { config.SkipPast = true })
+		late := c.index
+		c.index = whole
+		for sale, incomplete := range map[chain.ID]bool{c.sell(10): false, skipped: true} {
+			time.Sleep(time.Second)
+			from := time.Now()
+			time.Sleep(time.Second)
+			c.gives(1)(c.refund(till, sale, 1, "cake"))
+			time.Sleep(2 * time.Second)
+			to := time.Now()
+			time.Sleep(2 * time.Second)
+			if report := patiently(t, func() (api.Settlement, error) { return late.SettlementBetween(c.ctx, from, to) }); report.RefundsIncomplete != incomplete {
+				t.Errorf("got %+v, and wanted refunds_incomplete to be %v", report, incomplete)
+			}
+		}
+	})
+}
+
+func TestKnownIssueAnIndexThatSkippedThePastCannotRefundSalesBeforeAnothersRefund(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := newFixture(t, "sqlite", memnet.New())
+		f.inLatestProtocol()
+		f.Slot = chain.SlotAt(time.Now().Add(-time.Minute))
+		var skipped []chain.Purchase
+		for range 300 { // These fill all trees.
+			sale := f.Purchase(0, 1, 1)
+			skipped = append(skipped, sale, f.Refund(f.Purchase(1, 0, 1), sale))
+		}
+		f.node.Finalize(skipped...)
+		f.RunFrom(f.node)
+		c := &counter{fixture: f}
+		c.open()
+		whole := c.index
+		c.source, c.conflictFile = c.source+"2", c.conflictFile+"2"
+		c.open(func(config *index.Config) { config.SkipPast = true })
+		late := c.index
+		time.Sleep(6 * time.Second) // The trees no longer count as crowded.
+		first, second := c.sell(1), c.sell(1)
+		c.index = whole
+		c.gives(1)(c.refund(c.AccountKeys[1], second, 0, ""))
+		c.index = late
+		_, err := c.refund(c.AccountKeys[1], first, 0, "")
+		knownissue.Expect(t, "it lacks the earlier refunds of the sale's tree", reasonOf(err) == api.IndexNotHeld)
+	})
+}
+
 func (c *counter) awaitIndexed(id chain.ID) chain.ID {
 	eventually(c.t, "the index has the payment", func() bool { _, err := c.index.Payment(c.ctx, id, chain.Locked); return err == nil })
 	return id
@@ -256,7 +323,7 @@ func TestARevokedRefundLeavesItsTree(t *testing.T) {
 	})
 }
 
-func TestAnIndexThatHasSkippedThePastCountsItsRefundsAndRefundsLaterSales(t *testing.T) {
+func TestAnIndexThatHasSkippedThePastCountsProvenRefundsAndRefundsLaterSales(t *testing.T) {
 	atCounter(t, chain.LatestProtocol, func(c *counter) {
 		skipped, whole := c.sell(10), c.index
 		for range 40 { // These fill nearly all trees.
@@ -267,10 +334,12 @@ func TestAnIndexThatHasSkippedThePastCountsItsRefundsAndRefundsLaterSales(t *tes
 		late := c.index
 		time.Sleep(2 * time.Second) // A sale that expires with one whose refund it has skipped shares that one's book.
 		c.fails("where this index begins")(c.refund(c.AccountKeys[1], skipped, 1, "cake"))
-		c.index = whole
-		refund := c.gives(1)(c.refund(c.AccountKeys[1], skipped, 1, "cake"))
-		if c.index = late; !must(late.Payment(c.ctx, c.awaitIndexed(refund), chain.Locked)).Payment.IsRefund {
-			t.Error("the refund of a skipped payment counts as a payment")
+		for key, proves := range map[client.Signer]bool{c.AccountKeys[1]: false, c.till(chain.MayRefund): true} {
+			c.index = whole
+			refund := c.gives(1)(c.refund(key, skipped, 1, fmt.Sprint("cake ", proves)))
+			if c.index = late; must(late.Payment(c.ctx, c.awaitIndexed(refund), chain.Locked)).Payment.IsRefund != proves {
+				t.Errorf("the refund of a skipped payment, with a proof: %v, counts otherwise", proves)
+			}
 		}
 		for i := range 6 { // Either index goes on where the other has left off.
 			c.index = []*client.Index{late, whole}[i%2]

@@ -86,7 +86,7 @@ func (l refundLog) nextBook(ctx context.Context, present chain.RefundBook, tree 
 	case l.Began != 0 && present.From.Time().Before(l.Began.Time()): // Any refund that the index has missed was of a payment that expires before this.
 		next.From = min(expiry, chain.ExpiryAt(l.Began.Time().Add(2*(chain.MaxLifetime+time.Second))))
 	case present.Bits < chain.MaxRefundBits && (n >= crowdedTree || n >= crowdedRefunds && tree[n-crowdedRefunds].position.seq()+crowdedPartials > l.before.seq()):
-		next.Bits = min(present.Bits+moreBits, chain.MaxRefundBits)
+		next = chain.RefundBook{From: present.From + 1, Bits: min(present.Bits+moreBits, chain.MaxRefundBits)} // It may have had only transfers, which have no expiry.
 	default:
 		return next, false, nil
 	}

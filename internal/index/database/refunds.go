@@ -2,9 +2,11 @@ package database
 
 import (
 	"context"
+	"encoding/binary"
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"kestrel/api"
 	"kestrel/chain"
@@ -29,7 +31,7 @@ func fieldsOfRefundable(r *chain.Receipt) []any {
 
 // findRefunds returns the places, among the next partial block's receipts, of the true refunds: those that give back an earlier, paid payment.
 // Both are between the same two accounts, so an index that keeps a refund has its original, unless it skipped the past.
-// Of a payment from before since, it goes by the ledger's own check, which a refund from before version 5 has not had.
+// Of a payment from before since, it believes only a refund that has proven it to the ledger. Any key that may pay can name one that was never made.
 func (o originals) findRefunds(receipts []api.Receipt, since api.Timestamp) map[int]bool {
 	named := o.named
 	if len(named) == 0 {
@@ -42,7 +44,7 @@ func (o originals) findRefunds(receipts []api.Receipt, since api.Timestamp) map[
 			refunds[i] = true
 		} else if left := o.dropped[[idStartSize]byte(r.Refunds[:])]; left != nil && left.isReversedBy(&r.Purchase) {
 			refunds[i] = true
-		} else if r.Details.OfRefund() && (r.Act == nil || r.Outcome == chain.Paid) && mayPrecede(r.Refunds, since) {
+		} else if swap, _ := r.RefundSwap(); swap.Peak != (chain.Hash{}) && r.Outcome == chain.Paid && mayPrecede(r.Refunds, since) {
 			refunds[i] = true
 		}
 		if _, wanted := named[r.ID]; wanted && r.Outcome == chain.Paid && r.Act == nil { // as isRefundable
@@ -90,18 +92,29 @@ func (w *Writer) loadOriginals(ctx context.Context, tx transaction, events []api
 	return nil
 }
 
-// A Claim is a paid payment that names another, and was not found to refund it.
+// A Claim is a paid payment that names another, which the index may lack.
 type Claim struct {
 	Time         api.Timestamp
 	Payer, Payee chain.Address
 	Names        chain.ID
 }
 
-// Claims lists the first ones from one time up to, but not including, another.
+func fieldsOfClaim(c *Claim) []any {
+	return []any{&c.Time, bytesInto(c.Payer[:]), bytesInto(c.Payee[:]), bytesInto(c.Names[:])}
+}
+
+// RefundsOfUnknownPayments lists the first true refunds in a span of whose payments nothing is kept. Nothing tells whether they gave back a fee.
+func (v *View) RefundsOfUnknownPayments(ctx context.Context, span Span, limit int) ([]Claim, error) {
+	idStart := func(e chain.Expiry) []byte { return binary.BigEndian.AppendUint32(nil, uint32(e)) }
+	return collect(ctx, v.tx, fieldsOfClaim, `SELECT time_ms, payer, payee, refunds FROM payments WHERE position IN (
+			SELECT position FROM refund_log WHERE position >= $1 AND position < $2 AND (substr(payment, 1, 4) <= $3 OR substr(payment, 1, 4) = $4))
+		AND `+refundOfGone+` AND (SELECT 1 FROM dropped_payments WHERE id_start = substr(refunds, 1, 20)) IS NULL ORDER BY position LIMIT $5`,
+		int64(span.From), int64(span.To), idStart(chain.ExpiryAt(v.Since.Time().Add(chain.MaxLifetime+time.Second))), idStart(chain.Never), limit)
+}
+
+// Claims lists the first that were not found to be refunds, from one time up to, but not including, another.
 func (v *View) Claims(ctx context.Context, from, to api.Timestamp, limit int) ([]Claim, error) {
-	return collect(ctx, v.tx, func(c *Claim) []any {
-		return []any{&c.Time, bytesInto(c.Payer[:]), bytesInto(c.Payee[:]), bytesInto(c.Names[:])}
-	},
+	return collect(ctx, v.tx, fieldsOfClaim,
 		`SELECT time_ms, payer, payee, refunds FROM payments
 		WHERE refunds IS NOT NULL AND is_refund = 0 AND time_ms >= $1 AND time_ms < $2 AND outcome = 'paid' ORDER BY time_ms LIMIT $3`, int64(from), int64(to), limit)
 }

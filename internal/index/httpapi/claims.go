@@ -10,7 +10,7 @@ import (
 	"kestrel/internal/index/database"
 )
 
-// A refund cannot be checked, and counts as a payment, if the index has skipped its payment or has no remnant of it. The sums that it is in must say so.
+// A refund without a proof cannot be checked, and counts as a payment, if the index has skipped its payment or has no remnant of it. The sums that it is in must say so.
 
 // mostClaims bounds the work, since anybody can make one. Beyond it, any sum may lack refunds.
 const mostClaims = 10_000
@@ -36,6 +36,16 @@ func (s *snapshot) doubtsAboutRefunds(ctx context.Context, from, to api.Timestam
 func (s *snapshot) markPeriod(ctx context.Context, period *api.Period, concerns func(chain.Address) bool) error {
 	doubts, err := s.doubtsAboutRefunds(ctx, period.From, period.To, concerns)
 	period.RefundsIncomplete = doubts(period.From, period.To)
+	return err
+}
+
+// markFees is markPeriod for a settlement, which must also know whether each refund was of a fee.
+func (s *snapshot) markFees(ctx context.Context, period *api.Period, span database.Span, concerns func(chain.Address) bool) error {
+	if err := s.markPeriod(ctx, period, concerns); err != nil || s.Since == 0 || period.RefundsIncomplete {
+		return err
+	}
+	refunds, err := s.RefundsOfUnknownPayments(ctx, span, mostClaims)
+	period.RefundsIncomplete = len(refunds) == mostClaims || slices.ContainsFunc(refunds, func(c database.Claim) bool { return concerns(c.Payer) })
 	return err
 }
 

@@ -22,9 +22,9 @@ func (q *queries) settle(from, to api.Timestamp) query {
 		if err != nil {
 			return nil, err
 		}
-		period, _, err := s.cover(ctx, from, to)
+		period, span, err := s.cover(ctx, from, to)
 		if err == nil {
-			err = s.markPeriod(ctx, &period, func(a chain.Address) bool {
+			err = s.markFees(ctx, &period, span, func(a chain.Address) bool {
 				return slices.ContainsFunc(groups, func(g *access.Group) bool { return g.Has(a) })
 			})
 		}
