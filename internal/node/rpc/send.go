@@ -158,7 +158,10 @@ func (c *call) checkPayment(payment *chain.Payment) *api.Error {
 	if refusal := cmp.Or(c.refuseUnstatedSender(), c.server.refuseInRetiredVersion(payment)); refusal != nil {
 		return refusal
 	}
-	if refusal := checkInEpoch(c.server.Replica.Network(), payment); refusal != nil {
+	network := c.server.Replica.Network()
+	if refusal := checkInEpoch(network, payment); refusal != nil && !c.health.current() && needsLaterVersion(network, payment) {
+		return errNotCurrent(refusal)
+	} else if refusal != nil {
 		return refusal
 	}
 	if err := payment.CheckEvidence(); err != nil { // The lane checks it again with the signature, but cannot say what is wrong.
@@ -189,9 +192,17 @@ func (c *call) checkPayment(payment *chain.Payment) *api.Error {
 // qualify keeps a stale node from saying "never" where it may just have missed a receipt, an issuer or a lane.
 func (c *call) qualify(refusal *api.Error) *api.Error {
 	if code := refusal.Code; !c.health.current() && (code == api.CodeExpired || code == api.CodeOverflow || code == api.CodeNoSuchLane || code.Denial() != 0) {
-		return api.Refusef(api.CodeBehind, "this node is not current, so it cannot say whether this holds: %v", refusal)
+		return errNotCurrent(refusal)
 	}
 	return refusal
+}
+
+func errNotCurrent(doubted *api.Error) *api.Error {
+	return api.Refusef(api.CodeBehind, "this node is not current, so it cannot say whether this holds: %v", doubted)
+}
+
+func needsLaterVersion(network *chain.Network, payment *chain.Payment) bool {
+	return payment.Admissible(network.Protocol) != nil && payment.Admissible(chain.LatestProtocol) == nil
 }
 
 func checkChain(network *chain.Network, payment *chain.Payment) *api.Error {
@@ -208,8 +219,7 @@ func CheckForwarded(network *chain.Network, payment *chain.Payment) *api.Error {
 	if refusal == nil || refusal.Code == api.CodeWrongChain {
 		return refusal
 	}
-	needsLaterVersion := payment.Admissible(network.Protocol) != nil && payment.Admissible(chain.LatestProtocol) == nil
-	if needsLaterVersion || refusal.Code == api.CodeNoSuchLane {
+	if needsLaterVersion(network, payment) || refusal.Code == api.CodeNoSuchLane {
 		return api.Refusef(api.CodeCutOff, "a node on the way to lane %d is in an earlier epoch; sign for another lane", payment.Lane)
 	}
 	return refusal
