@@ -227,6 +227,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: co
 - [Tests that fail now and then](intermittent-tests.md). Sixty thousand runs of the tests, and the bugs behind their rare failures.
 - [A load generator that does not feed the overload](load-under-overload.md). A load generator that does not feed the overload.
 - [Purchases that the load generators lost](lost-purchases.md). The purchases that ended unanswered or dropped were lost by the load generators, and not by the nodes.
+- [Taking the luck out of the tests](luck-in-the-tests.md). Tests on the real clock run in a quieter stage, and the simulator's claims are put to several seeds.
 - [Maps, squeezed regions, and clients that are somewhere](maps-and-squeezed-links.md). Uneven maps, one thin link for a whole region, and clients that pay for their distance.
 - [Measuring a purchase's wait](measuring-waits.md). What a wait is, and on whose clock.
 - [Model checking old disks and epochs](model-checking.md). Rejoining and the change of epoch in spin, and what had to be left out for it to finish.

@@ -28,6 +28,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [A read node crashed during its hand-back, and backups resumed the chain without the rest](copies-forget-a-proven-read-node.md).
 - [A known copy and a moved disk resumed the chain past a read node](copy-and-moved-disk-resume-past-a-read-node.md).
 - [A backup that was restored to another path kept the permission for a first start](copy-in-another-folder-keeps-the-permission.md).
+- [Damage set an anchor back in silence, and a failed read passed for damage](damage-sets-an-anchor-back.md).
 - ["Most disks are lost" gave up blocks that a read node held, and ended in a fork](disk-trust-then-fork-halt.md).
 - [A disk that had been found old still counted as its own proven witness](distrusted-disk-is-its-own-witness.md).
 - [A restart was drafted without a slow node that held the last payments](draft-leaves-out-a-slow-node.md).
@@ -103,6 +104,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [A restart that had been overruled still began when a validator lost its disk](overruled-restart-captures-empty-disk.md).
 - [A sub-block of an overruled restart entered the chain that had overruled it](overruled-restarts-sub-block-enters-the-chain.md).
 - [A late restart began because its only validator was frozen while it waited for calls](paused-holder-begins-a-late-restart.md).
+- [Two procedures of the manual ended sealing for good](procedures-end-sealing.md).
 - [The draft of a waiver counted only the first node's votes](read-node-drafts-a-waiver-of-no-votes.md).
 - [The validators halted on a fork, and their read nodes did not](read-nodes-do-not-halt-if-both-sides-changed.md).
 - [A record on a read-only volume vouched for a backup of an ended epoch](read-only-record-vouches-for-a-backup.md).
@@ -154,6 +156,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - **Open:** [The proofs of epochs outgrew the relay's message, and no new read node could follow](proofs-of-epochs-outgrow-the-relay.md).
 - **Open:** [Sealing ends for good if a dead validator is removed while another is on a new host](removing-a-dead-validator-ends-sealing.md).
 - [A full partial block was too large for its readers](a-full-partial-block-outgrew-its-readers.md).
+- [One typo kept every node down after a power cut](a-typo-kept-every-node-down.md).
 - [A proposer whose own link was full kept its turn, and dropped the other lanes' payments](choked-proposer-names-itself.md).
 - [One late pulse from a choked proposer slowed the next failovers](choked-proposer-stalls-chain.md).
 - [A cold start without one validator could keep beginning its wait again](cold-start-without-one-keeps-waiting.md).
@@ -196,8 +199,10 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [A late key still halted the chain if the validator was restarted for it](late-key-and-restart-halts.md).
 - [A key that came a moment late cost a validator its proof, and one crash then halted the chain](late-key-then-crash-halts.md).
 - [A late status from an ended process made a sound disk count as an old copy](late-status-supersedes-a-sound-disk.md).
+- [What a host had left behind spoiled a new anchor, and blocked the ways back and forward](leftovers-on-a-host.md).
 - [A read node of the losing side kept a settled chain from resuming](losing-read-node-stops-a-settled-chain.md).
 - [A majority stood still while its laggard waited for an answer that had been lost](lost-answer-halts-catching-up.md).
+- [A majority that ran across a cut link never resumed after a restart](majority-across-a-cut-link-never-resumes.md).
 - [The alert for a majority at risk counted validators that could not vote](majority-at-risk-silent.md).
 - [A mistyped key passed the check against a halt](mistyped-key-passes-readiness.md).
 - [An MTU black hole for both TCP and UDP stalled the chain](mtu-black-hole-for-both-drops-accepted.md).
@@ -233,6 +238,8 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [The first start failed on a host that was prepared as the runbook says](runbook-user-cannot-prepare-the-folder.md).
 - [A second validator that never ran ended the chain](second-validator-that-never-runs-ends-the-chain.md).
 - [A read node gave up its seed for an hour, if one dial led to itself](seed-that-led-to-itself.md).
+- [Three settings did not do what they said](settings-as-people-type-them.md).
+- [A sliced node judged a parent only by its feed](sliced-node-judged-a-parent-by-its-feed.md).
 - [A slow snapshot kept a read node from its honest seed](slow-snapshot-keeps-node-from-honest-seed.md).
 - [A read node on a thin link began its snapshot afresh for ever](slow-snapshot-never-ends.md).
 - [A read node kept interrupting the only snapshot that could help it](small-gap-interrupts-snapshot.md).
@@ -254,8 +261,10 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - **Open:** [A chain that resumes from an archive lacks the signed payments of its last moments](known-archive-lacks-its-last-round-trip.md).
 - **Open:** [History that a node had set aside never came back](set-aside-history-never-comes-back.md).
 - **Open:** [Damage that nobody read went unseen, and the last sound holder could be removed](unread-damage-goes-unseen.md).
+- [A sliced node's folder passed for a ledger](a-sliced-folder-passed-for-a-ledger.md).
 - [The output of `act sign` or `act combine` could overwrite a key](act-out-overwrites-a-key.md).
 - [`--allow-halt` also gave up the history](allow-halt-removes-the-last-holder.md).
+- [An ended archive said that it missed nothing](an-ended-archive-missed-nothing.md).
 - [An archive that had fetched nothing reported no missing blocks](archive-complete-while-empty.md).
 - [A node on another's folder lacked signed payments for good, and reported none missing](archive-copy-lacks-bodies.md).
 - [One start of an archive without its setting deleted the history](archive-flag-slip-deletes-history.md).
@@ -360,6 +369,8 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [A kill during pruning made a sound folder look damaged later](stale-volume-row-sets-a-folder-aside.md).
 - [A start deleted files from a damaged folder before it set that aside](start-deletes-before-setting-aside.md).
 - [A call that the store had given up could pass for a success, or outlive the database](store-gives-up-a-call-unsafely.md).
+- [`act submit` gave up while the validators were still reading their history back](submit-gave-up-while-validators-read-on.md).
+- [Two URLs of one bucket counted as two copies](two-urls-of-one-bucket-were-two-copies.md).
 - [An upgrade or a rollback called sound folders damaged](upgrade-calls-sound-folders-damaged.md).
 - [A second upgrade called sound folders damaged](upgrade-over-dc8755e-calls-folders-damaged.md).
 - [A validator could not fetch history that only an archive node had](validators-never-ask-an-archive.md).
@@ -484,6 +495,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [A node with frozen streams said that it was ready](node-with-frozen-streams-is-ready.md).
 - [A read node passed an old or revoked block off as current](old-block-says-current.md).
 - [An ended chain's node of 0.2.0 had a kept act called lost](old-node-has-a-kept-act-called-lost.md).
+- [One parent could make a sliced node skip payments, or keep it in the past](one-parent-decided-a-sliced-nodes-gap.md).
 - [In an overload, a repeat of a paid purchase was refused](overload-refuses-a-paid-purchase.md).
 - [An act that took effect was called expired](paid-act-is-called-expired.md).
 - [A paid purchase was denied after a snapshot](paid-purchase-is-denied-after-a-snapshot.md).
@@ -499,7 +511,10 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [The runbook set `join` twice](runbook-sets-join-twice.md).
 - [A sliced node ended a login's stream, and understated a revocation](sliced-logins-and-revocations.md).
 - [A sliced node called a send refused, and it executed](sliced-node-calls-a-send-refused.md).
+- [A sliced node refused two calls that a shop needs, and told a stranger its members](sliced-node-could-not-serve-a-shops-calls.md).
+- [A sliced node went on after a fork, and let a parent overrule the chain's end](sliced-node-ignored-a-fork-and-an-end.md).
 - [A call that waited over a snapshot passed a revoked position off as current](snapshot-hides-a-revocation-from-a-waiting-call.md).
+- [A node that had missed the switch to version 5 called good payments malformed](stale-node-called-a-good-payment-malformed.md).
 - [A stale node called a final transfer pending](stale-node-calls-a-transfer-pending.md).
 - [A starting node hid a halt](starting-node-hides-a-halt.md).
 - [Validators that had only been starved refused as `cut_off`](starved-validators-say-cut-off.md).
@@ -531,20 +546,31 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [A changed payout proved every earlier row](a-changed-payout-proved-every-row.md).
 - [A decline left an earlier attempt alive](a-decline-left-an-earlier-attempt-alive.md).
 - [A denial hid an expiry](a-denial-hid-an-expiry.md).
+- [A denial read like a no, and a denied use of a code could not be called off](a-denial-misled-and-could-not-be-called-off.md).
+- [A dry run miscounted its witnesses](a-dry-run-miscounted-its-witnesses.md).
 - [A false position stopped a subscription for good](a-false-position-ended-a-subscription.md).
+- [A gate took one attempt's fate for the request's](a-gate-took-an-attempt-for-its-request.md).
 - [A link's decline takes 23 s, and its prompt had only 20](a-links-decline-took-23-seconds.md).
 - [A lock's cursor hid an omitted event](a-lock-hid-an-omitted-event.md).
 - [A node can hide a freeze beside a proven balance](a-node-can-hide-a-freeze.md).
+- [A node chose the rules that a client went by](a-node-chose-the-clients-rules.md).
 - [A node's answer switched one of the SDK's checks off](a-nodes-answer-switched-a-check-off.md).
+- [A page could not read the index's time](a-page-could-not-read-the-indexs-time.md).
+- [A payout overlooked the reserve that its account already keeps](a-payout-overlooked-the-reserve-that-its-account-keeps.md).
 - [The README's wallet paid a printed code twice](a-printed-code-was-paid-again.md).
 - [A provisional release allowed a new request](a-provisional-release-allowed-a-new-request.md).
+- [A quick pending kept a till from its second node](a-quick-pending-kept-a-till-from-its-second-node.md).
+- [A refund left no time for a prompt](a-refund-left-no-time-for-a-prompt.md).
 - [A released gate refused a new phone](a-released-gate-refused-a-new-phone.md).
 - [A restarted till repeated a decline](a-restarted-till-repeated-a-decline.md).
 - [Rows that another run had paid were called unpaid](a-rivals-rows-were-called-unpaid.md).
 - [A row's receipt without a seq spoiled later reads](a-row-without-a-seq-spoiled-later-reads.md).
+- [A saved use of a code missed its private fence](a-saved-use-of-a-code-missed-its-private-fence.md).
+- [A script paid a mistyped address](a-script-paid-a-mistyped-address.md).
 - [A till whose nodes were all silent looked online](a-silent-stream-looked-online.md).
 - [A request that was stored with nulls was called unpaid](a-stored-request-with-nulls.md).
 - [A till asked only one node about a pruned link](a-till-asked-only-one-node-for-a-pruned-link.md).
+- [A use of a code was sent before it was saved](a-use-was-sent-before-it-was-saved.md).
 - [The README's wallet kept a declined link](a-wallet-kept-a-declined-link.md).
 - [A wallet went by the protocol that one node named](a-wallet-went-by-the-protocol-that-one-node-named.md).
 - [An abandoned node made a paid request "expired"](abandoned-node-makes-a-paid-request-expired.md).
@@ -552,6 +578,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [An expiry rested on one node's word](an-expiry-rested-on-one-node.md).
 - [An offline attempt expired with its link](an-offline-attempt-expired-with-its-link.md).
 - [An old program paid a saved split again](an-old-program-paid-a-saved-split-again.md).
+- [An unproven hold refused a capture that was made](an-unproven-hold-refused-a-made-capture.md).
 - [After a forced restart, an archive could not prove its earlier receipts](archive-receipts-unprovable-after-a-forced-restart.md).
 - [An archive that could not get the first blocks never made its tiles](archive-without-the-genesis-proves-nothing-after-a-forced-restart.md).
 - [After a forced restart, running clients got no balance until the chain was as long as before](balances-fail-after-a-forced-restart.md).
@@ -564,6 +591,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [Clients stayed on the side of a restart that they knew to be overruled](clients-stay-on-an-overruled-restart.md).
 - [A slow payout hung for minutes after a failure](closed-client-goes-on-with-a-slow-payout.md).
 - [The devnet's till went on showing "Paid" after a revocation](devnets-till-shows-a-revoked-payment.md).
+- [A change of validators was drafted from the epoch of the first node to answer](draft-from-the-first-node-to-answer.md).
 - [A payout's dry run passed an odd amount](dry-run-passes-odd-amounts.md).
 - [Each tap signed every earlier decline again](each-tap-signs-every-earlier-decline.md).
 - [A repeat was refused while the node's last resend executed](eth-repeat-refused-as-its-minute-ends.md).
@@ -577,6 +605,8 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [A restart that never began stopped wallets](half-sent-restart-stops-wallets-that-list-its-holder.md).
 - [A hogged token hid a restart](hogged-token-hides-a-restart.md).
 - [An `Index` with two keys read only the first one's holds](index-with-two-keys-reads-only-the-firsts-holds.md).
+- [The Java till gave up too soon](java-till-gives-up-too-soon.md).
+- [The Java till missed the end of its chain](java-till-misses-the-end-of-its-chain.md).
 - [The Java till took a node's time unchecked](java-till-took-a-nodes-time.md).
 - [After `disk trust` from backups, running clients get no balance until the chain is as long as before](known-balances-fail-after-disk-trust.md).
 - [A new client believed removed validators](known-new-client-believes-removed-validators.md).
@@ -613,8 +643,10 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [Another payment passed for a capture](one-node-passes-another-payment-as-the-capture.md).
 - [One node had a capture refused that had been made](one-node-refuses-a-capture-that-was-made.md).
 - [One node could say that an act took effect](one-node-says-an-act-took-effect.md).
+- [One node spoiled or held up what a card signs](one-node-spoils-what-a-card-signs.md).
 - [With the index down, one node called an open hold closed](one-node-still-calls-an-open-hold-closed.md).
 - [One node could stretch what a client signed](one-node-stretched-the-time.md).
+- [One node's "never" ended a tap](one-nodes-never-ends-a-tap.md).
 - [One stray point divided a payroll by a thousand](one-stray-point-divides-a-payroll.md).
 - [One stray point multiplied a payout by a thousand](one-stray-point-multiplies-a-payout.md).
 - [A padded id with an accent paid again](padded-id-with-an-accent-pays-again.md).
@@ -648,6 +680,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [After a halt, a paid request was called pruned at a node that held its minute](request-wait-overshoots-after-a-halt.md).
 - [After a forced restart, a subscriber keeps leaving an idle node for a busy one](reserve-lures-a-subscriber-to-a-busy-node.md).
 - [A subscription skipped payments that a node in reach still had](reset-though-a-node-has-the-history.md).
+- [A restarted till hid a revocation](restarted-till-hides-a-revocation.md).
 - [After one revoked tap, a till ignored another payer's final payment](revoked-payer-blinds-a-request-wait.md).
 - [A saved hold passed for a plain payment](saved-hold-passed-for-a-payment.md).
 - [The SDK's unread events exhausted its heap](sdk-backlog-exhausts-the-heap.md).
@@ -671,10 +704,14 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [Each retry of a split's refund paid again](split-is-refunded-again-and-again.md).
 - [A stale first node decided where a wait or a new subscription began](stale-first-node-sets-the-start.md).
 - [One refusal left a purchase undecided](stale-node-ends-a-payment-with-no-such-lane.md).
+- [A subscriber kept moving to a sliced node that refuses it](subscriber-kept-moving-to-a-node-that-refuses-it.md).
 - [A subscriber stayed with a slow node whose events came in bursts](subscriber-stays-behind-a-bursty-way.md).
 - [A subscriber stayed with a node whose link was too slow](subscriber-stays-behind-a-congested-node.md).
 - [A subscriber stayed with a node whose events were all a little late](subscriber-stays-behind-a-mildly-congested-node.md).
+- [`kestrel tap` misreported and dropped taps](tap-command-misreports-its-taps.md).
+- [The README's wallet forgot a scan that could pay, and kept one that could never be settled](the-readmes-wallet-forgot-or-kept-the-wrong-scan.md).
 - [The devnet's till used an order number twice](till-repeats-order-numbers.md).
+- [A till's store lost taps and their news](tills-store-loses-taps.md).
 - [Tills that resumed together were told of a fork that never was](tills-that-resume-together-get-a-false-conflict.md).
 - [Track showed a revoked payment as paid for as long as its signer took](track-is-deaf-while-it-resends.md).
 - [`Track` never took back a locked receipt of a fork's shorter side](track-keeps-a-receipt-of-a-forks-shorter-side.md).
@@ -685,6 +722,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [The tutorial's shop handed an order over after its payment was revoked](tutorial-shop-books-a-revoked-payment.md).
 - [The tutorial's shop lost an order if one save failed](tutorial-shop-never-hands-over.md).
 - [The tutorial's shop took an order without a name](tutorial-took-an-order-without-a-name.md).
+- [Two nodes could call a seizure late that had taken effect](two-nodes-called-a-made-seizure-late.md).
 - [A receipt that a forced restart had undone was not called revoked](undone-receipt-is-not-revoked.md).
 - [A wait for an Ethereum transfer failed at once at a node that had pruned](wait-for-a-transfer-gives-up-at-a-read-node.md).
 - [A client that only paid or waited stayed with removed validators](waiting-client-ignores-a-restart.md).
@@ -697,9 +735,15 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - **Open:** [An index 440 ms from its node called itself stale](known-far-index-is-stale.md).
 - **Open:** [A halt holds all webhooks, also retries that are due](known-halt-holds-webhooks.md).
 - **Open:** [After a silence and a gap, one dead node held the pending webhooks](known-silence-and-gap-hold-webhooks.md).
+- [A mere claim counted as a refund, and a refunded fee as earned, where an index lacked the sale](a-claim-counted-as-a-refund-where-the-sale-was-missing.md).
+- [After a failover from a hung PostgreSQL primary, the index stood still for over a minute](a-hung-primary-stopped-the-index.md).
 - [A member that was back after a stop was told of its time away](a-member-back-after-a-stop-was-told-its-absence.md).
+- [Some restores asked nobody to recheck](a-restore-asked-nobody-to-recheck.md).
+- [Commands passed on a stale index's "no such thing"](a-stale-indexs-no-was-passed-on.md).
 - [One account in many groups stopped the books of all](account-in-many-groups-stops-the-books.md).
 - [A sealed history failed while sealing was paused](all-history-fails-while-sealing-is-paused.md).
+- [An index of some accounts left issues out of a bank's position](an-index-of-some-accounts-left-issues-out-of-a-position.md).
+- [An undated edit of a group stopped the whole index, and some messages went by the present members](an-undated-edit-stopped-the-index.md).
 - [A backup from before an upgrade stopped the index](backup-from-before-an-upgrade-stops-the-index.md).
 - [A backup from before the upgrade resumed a withdrawn token's endpoint](backup-from-before-the-upgrade-resumes-an-endpoint.md).
 - [Old events from a buffer confirmed rows that had been undone](buffered-events-confirm-undone-rows.md).
@@ -766,6 +810,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [A new endpoint was told of earlier payments](new-endpoint-hears-earlier-payments.md).
 - [A new index refused for good to watch a request](new-index-refuses-to-watch-a-request.md).
 - [A merchant's first sale got no webhook if it came just after the merchant joined its group](new-members-first-sale-is-never-announced.md).
+- [No share listed a spread account's declined capture as outgoing](no-share-listed-a-spread-shops-declined-capture.md).
 - [An old index stored new payments in part, and an old till was taken for an index](old-programs-at-the-switch.md).
 - [An older backup of the endpoints could not be loaded](older-backup-of-endpoints-cannot-be-loaded.md).
 - [A database that 0.2.0 had filled denied acts that took effect](older-database-denies-an-act.md).
@@ -775,6 +820,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [An endpoint that was added again with a token went on after the token's withdrawal](readded-endpoint-still-leaks-after-withdrawal.md).
 - [A rebuilt index resumed an endpoint whose token was withdrawn](rebuilt-index-resumes-a-withdrawn-endpoint.md).
 - [A refund was refused for good where the index merely could not know](refund-refused-behind-two-indexes.md).
+- [Refunded transfers blocked a purchase's refund, and a new index cannot refund some sales](refunded-transfers-blocked-a-purchases-refund.md).
 - [A trickle of refunds made an index fall behind for good](refunds-stall-an-index-with-a-distant-database.md).
 - [One shop's replay stalled the index](replay-stalls-index.md).
 - [In a successor, `request.paid` gave a wrong block and seq](request-paid-has-a-wrong-block-in-a-successor.md).
@@ -805,6 +851,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [A guardian's stops could hold up the webhook about its recovery](stops-bury-a-recoverys-webhook.md).
 - [Adopting a successor cancelled true `request.paid` and `request.expired` messages for good](successor-cancels-the-end-of-a-request.md).
 - [In a successor, a statement from a node lacked the ended chain](successors-statement-leaves-out-the-past.md).
+- [Two issuers of one bank had wrong positions](two-issuers-of-one-bank-had-wrong-positions.md).
 - [An upgraded index vouched for payments that a restart had undone](upgraded-index-forgets-its-conflict.md).
 - [A query that had waited called a stale index current](waiting-query-calls-the-index-current.md).
 - [A watched link of an ended chain got no `request.expired` for up to 90 days](watched-request-outlives-its-chain.md).
@@ -849,21 +896,26 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [Any neighbour could stop a read node with a restart that was held back](lying-neighbour-gives-a-read-node-a-held-back-restart.md).
 - [A nested genesis cost a node 350 MiB](nested-genesis-costs-350-mib.md).
 - [After one burst over its rate, a source's batches hung for minutes](one-burst-freezes-a-token-for-minutes.md).
+- [One caller could crowd a sliced node's tills out](one-caller-crowded-a-sliced-node-out.md).
 - [One caller took all of an index's balances](one-caller-takes-every-balance.md).
 - [One client kept the index from answering anybody, and filled its memory](one-client-stops-the-index-answering.md).
 - [One client took all the accounts that a node would follow](one-client-takes-all-followed-accounts.md).
 - [One shop's token could stop the index for all](one-shop-stops-the-index.md).
 - [One shop's replays made an index stale for all](one-shops-replays-keep-the-index-stale.md).
 - [A server on a public address showed every account by default](open-to-all-by-default.md).
+- [One parent could give a sliced node operators who never took office](parent-gave-a-sliced-node-false-operators.md).
 - [One connection made every wait at a node hang](proof-waiters-freeze-all-waits.md).
+- [Proofs of absence escaped the share of a flood](proofs-escaped-the-floods-share.md).
 - [A stranger's questions held up an archive's answers to everybody](questions-hold-up-an-archive.md).
 - [Calls that were refused cost their sender nothing](refused-calls-are-free-for-the-sender.md).
 - [One address's refused connections closed everybody's](refused-connections-close-others.md).
 - [A repeated account exhausted a node's memory](repeated-account-exhausts-memory.md).
 - [One call with retired keys halted a healthy chain](retired-keys-halt-a-healthy-chain.md).
+- [A revoked key read a later balance by asking with `not_before`](revoked-key-read-through-not-before.md).
 - [Waits for seals shut out tills](seal-waits-shut-out-tills.md).
 - [Sends at a source's rate shut out all its questions](sends-starve-questions.md).
 - [A file of settings that named another was accepted, and the other ignored](settings-file-names-another.md).
+- [A sliced node passed strangers' calls up unchecked, under its own token](sliced-node-passed-calls-up-unchecked.md).
 - [Two addresses could keep an index from answering anybody](slow-queries-silence-an-index.md).
 - [One caller's slow scans held up every query](slow-scans-hold-up-every-query.md).
 - [Many small strangers still shut out a proxy that had a token](small-strangers-still-shut-out-a-proxy.md).
@@ -876,6 +928,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [Idle strangers behind a proxy kept the holders of tokens out](strangers-behind-a-proxy-shut-out-tokens.md).
 - [Strangers shut out a proxy that had a token](strangers-shut-out-a-proxy-with-a-token.md).
 - [A subnet of small callers held a private proxy to 33 connections](subnet-holds-a-proxy-to-33.md).
+- [The manual brought a withdrawn token back](the-manual-brought-a-token-back.md).
 - [A token in a node's URL was printed by the commands and in a read node's log](token-in-url-is-printed.md).
 - [Two addresses closed everybody's TLS handshakes](two-addresses-evict-every-handshake.md).
 - [Two sources could keep a third from a far upstream's sub-blocks](two-sources-take-all-sub-blocks.md).
