@@ -1,6 +1,6 @@
 # Refusals and lost replies on slow hosts
 
-> Area: speed. A node that is not current leaves a key to execution. A slow validator's own backlog does not shut its window. A wallet hears of a forwarded send before it gives its node up.
+> Area: speed. A slow validator's own backlog does not shut its window. A wallet hears of a forwarded send before it gives its node up.
 
 Every retail run of [the second sitting on hosts](version-5-on-hosts.md) failed its strict check. These are the causes.
 
@@ -12,9 +12,9 @@ A validator that trailed the chain refused them as `behind`, about 300 sends in 
 |---|---|
 | Hold the send until the node has caught up | Not built. One of the two validators of `retail` that refused was stale for the whole run, and at times 11 s behind. |
 | Hand it to a current lane | Not possible: the payer's signature covers the lane. |
-| **Accept it, and let execution decide** | Chosen. Only execution ever enforced authority, and a forwarded payment was never checked at its lane. |
+| **Accept it, and let execution decide** | Chosen, and [undone](bugs/stale-node-lets-a-stranger-sign-for-a-victim.md). Only execution ever enforced authority, and a forwarded payment was never checked at its lane. |
 
-A stranger gains nothing by it: a new key without money already gets a place in a block, as a decline. A void purchase gets the same place under the same limits, and each signer has nonces of its own.
+We thought that a stranger gains nothing by it: a new key without money already gets a place in a block, as a decline. A void purchase gets the same place under the same limits, and each signer has nonces of its own.
 The cost is that a revoked key learns its denial only after the send has been dropped, from a current node. A transfer still gets `behind`, since a void one would hold up its payer's later ones.
 
 ## The 82 `key_unknown`

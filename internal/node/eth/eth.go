@@ -44,6 +44,8 @@ type Config struct {
 	Replica *replica.Reader
 	// Health returns the nearest lane, and whether the node is current.
 	Health func() (lane chain.Validator, current bool)
+	// Check, if set, refuses a transfer that no lane will take until the operators act. Unlike Submit's refusal, that is not worth a place in the outbox.
+	Check func(*chain.Payment) *api.Error
 	// Submit never blocks, and calls reply once.
 	Submit func(payment *chain.Payment, reply func(api.Acceptance, *api.Error))
 	// NextNonce, if set, returns the nonce that follows an account's transfers in the node's own lane.

@@ -109,6 +109,10 @@ func (s *Service) send(ctx context.Context, raw []byte) (*chain.Payment, error) 
 		return nil, ErrBusy
 	case s.outbox.size() >= mostSent:
 		return nil, &Error{Code: codeLimit, Message: "txpool is full"}
+	case s.Check != nil:
+		if refusal := s.Check(payment); refusal != nil {
+			return nil, &Error{Code: codeUnavailable, Message: refusal.Message}
+		}
 	}
 	return payment, s.deliver(ctx, payment)
 }

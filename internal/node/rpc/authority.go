@@ -9,7 +9,7 @@ import (
 )
 
 // checkAuthority refuses a payment that would be void for its key, so that the key's holder learns why. Only execution enforces anything.
-// A node that is not current may lack the key's grant, and leaves a purchase to execution. A void one takes no more room than a stranger's declined one.
+// A node that is not current refuses it too, as behind: it cannot tell a new key from a stranger who signs in another's name.
 func (c *call) checkAuthority(payment *chain.Payment) *api.Error {
 	if payment.Act != nil && !c.viewer.seesAll {
 		return c.checkCaseSigners(payment.Act)
@@ -18,9 +18,6 @@ func (c *call) checkAuthority(payment *chain.Payment) *api.Error {
 		if refusal := c.caller.verify(payment); refusal != nil {
 			return refusal
 		}
-	}
-	if !c.health.current() && payment.Kind().Guard == chain.ByID {
-		return nil
 	}
 	denial := c.server.full.Authority(payment)
 	if denial == 0 {

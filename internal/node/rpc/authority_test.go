@@ -10,7 +10,7 @@ import (
 	"kestrel/internal/node/rpc"
 )
 
-func TestANodeThatTrailsLeavesAKeyToExecution(t *testing.T) {
+func TestANodeThatTrailsNeitherDeniesANewKeyNorPassesAStrangers(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		f := start(t, rpc.Limits{})
 		change, err := f.Purchase(0, 0, 0).WithKeyChange(chain.KeyChange{Action: chain.AuthorizeKey, Key: f.Address(1), Grant: chain.Grant{Rights: chain.MayPay}})
@@ -27,16 +27,14 @@ func TestANodeThatTrailsLeavesAKeyToExecution(t *testing.T) {
 		f.node.SetHealth(true, true) // It follows the chain no further.
 		wantState(t, f.send(f.sign(change)), api.StateAccepted)
 		time.Sleep(time.Second)
-		wantState(t, f.send(byNewKey), api.StateAccepted)
-		accepted := f.send(byStranger)
-		wantState(t, accepted, api.StateAccepted)
+		submitted := f.countSubmissions()
+		wantError(t, f.send(byNewKey).err, api.CodeBehind, api.ScopeSend)
+		wantError(t, f.send(byStranger).err, api.CodeBehind, api.ScopeSend)
+		equal(t, submitted.Load(), 0)
 
 		f.node.SetHealth(true, false)
 		time.Sleep(2 * time.Second)
-		if paid := f.ask(api.PaymentParams{ID: byNewKey.ID}); paid.err != nil || paid.Receipt == nil || paid.Receipt.Outcome != chain.Paid {
-			t.Errorf("the new key's purchase: %v", paid)
-		}
-		wantState(t, f.ask(api.PaymentParams{ID: byStranger.ID, LastSlot: accepted.Acceptance.LastSlot}), api.StateDropped)
+		wantState(t, f.send(byNewKey), api.StateAccepted)
 		wantError(t, f.send(byStranger).err, api.Deny(chain.KeyUnknown).Code, api.ScopeSend)
 	})
 }

@@ -1,6 +1,10 @@
 package rpc
 
 import (
+	"context"
+	"encoding/hex"
+	"time"
+
 	"github.com/go-json-experiment/json/jsontext"
 
 	"kestrel/api"
@@ -39,6 +43,7 @@ var compactID = jsontext.Value("0")
 func (s *server) handleCompact(message []byte, from *origin) error {
 	sends := &from.session.compact
 	defer func() { sends.params.Payment = nil }()
+	deadline := time.Now().Add(longestHold)
 	return sends.reader.Scan(message, func(number uint64, payment []byte) bool {
 		// One message can hold a million tiny sends, so the answers must not pile up until its end.
 		if from.caller.slowDown(from.present); !from.session.awaitRoom() {
@@ -47,9 +52,24 @@ func (s *server) handleCompact(message []byte, from *origin) error {
 		sends.params.Payment = payment
 		c := &call{origin: from, server: s, compact: sends, number: number}
 		c.request = request{ID: compactID, Method: api.MethodSend, parsed: &sends.params}
-		c.begin(nil)
+		c.begin(from.affordCompact(payment, deadline))
 		return true
 	})
+}
+
+// affordCompact holds a long send until its source can pay for the bytes that it would take in JSON, or refuses it at the deadline.
+// They are cheap to read here, but the way to the lane and the chain carry them too.
+func (o *origin) affordCompact(payment []byte, deadline time.Time) *api.Error {
+	size := hex.EncodedLen(len(payment))
+	if size <= smallMessage {
+		return nil
+	}
+	ctx, cancel := context.WithDeadline(o.present, deadline)
+	defer cancel()
+	if source := o.caller.source; !o.caller.afford(ctx, size, false) {
+		return refuse(source.rateLimited(source.kibibytes.Delay()))
+	}
+	return nil
 }
 
 func (c *compactSends) accepted(number uint64, acceptance api.Acceptance, asOf api.AsOf) {

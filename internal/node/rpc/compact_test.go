@@ -105,6 +105,22 @@ func TestCompactSendsCountAgainstTheLimitsOnCalls(t *testing.T) {
 	})
 }
 
+func TestLongCompactSendsCountAgainstTheLimitOnBytes(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		const size, sends, kibibytesASecond = 4 << 10, 500, 1024
+		f := start(t, rpc.Limits{SourceRate: kibibytesASecond})
+		id, began := f.ID(f.Purchase(0, 1, 1)), time.Now()
+		for range sends {
+			receive(t, f.beginCompact(id, make([]byte, size)))
+		}
+		const least = (sends*2*size>>10/kibibytesASecond - 1) * time.Second // The first second's worth is there at once.
+		if took := time.Since(began); took < least {
+			t.Errorf("the node took them in %v, and in JSON would need %v", took, least)
+		}
+		wantState(t, f.sendCompact(f.sign(f.Purchase(0, 1, 1))), api.StateAccepted)
+	})
+}
+
 func TestOneBinaryMessageCarriesManySends(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		f := start(t, rpc.Limits{})

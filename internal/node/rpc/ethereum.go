@@ -43,7 +43,7 @@ func newEthereum(s *server) *ethereum {
 	}
 	e := &ethereum{calls: make(limit.Semaphore, mostEthereumCalls), watchers: map[*session]map[string]*watcher{}}
 	if s.full != nil {
-		e.Service = eth.New(eth.Config{Network: s.network, Replica: s.full, Health: health, Submit: s.submit, NextNonce: s.NextNonce, Absent: s.Absent})
+		e.Service = eth.New(eth.Config{Network: s.network, Replica: s.full, Health: health, Check: s.refuseInRetiredVersion, Submit: s.submit, NextNonce: s.NextNonce, Absent: s.Absent})
 	}
 	return e
 }

@@ -65,11 +65,3 @@ func (s *server) withVersionCheck(v clientVersion, permit func() *api.Error) fun
 		return permit()
 	}
 }
-
-// refuseInRetiredVersion keeps money from moving under rules with known faults. The node may also just be replaying an old part of the chain.
-func (s *server) refuseInRetiredVersion(payment *chain.Payment) *api.Error {
-	if present := s.Replica.Network().Protocol; present < s.OldestProtocol && !payment.ChangesValidators() {
-		return api.Refusef(api.CodeBehind, "as far as this node knows, the chain runs version %d of the protocol, and this build takes payments only from version %d on: the operators must switch", present, s.OldestProtocol)
-	}
-	return nil
-}

@@ -189,9 +189,9 @@ func (c *call) checkPayment(payment *chain.Payment) *api.Error {
 	return refusal
 }
 
-// qualify keeps a stale node from saying "never" where it may just have missed a receipt, an issuer or a lane.
+// qualify keeps a stale node from saying "never" where it may just have missed a receipt, a key, an issuer or a lane.
 func (c *call) qualify(refusal *api.Error) *api.Error {
-	if code := refusal.Code; !c.health.current() && (code == api.CodeExpired || code == api.CodeOverflow || code == api.CodeNoSuchLane || code.Denial() != 0) {
+	if code := refusal.Code; !c.health.current() && (code == api.CodeExpired || code == api.CodeOverflow || code == api.CodeNoSuchLane || code == api.CodeActUnauthorized || code.Denial() != 0) {
 		return errNotCurrent(refusal)
 	}
 	return refusal
@@ -203,6 +203,20 @@ func errNotCurrent(doubted *api.Error) *api.Error {
 
 func needsLaterVersion(network *chain.Network, payment *chain.Payment) bool {
 	return payment.Admissible(network.Protocol) != nil && payment.Admissible(chain.LatestProtocol) == nil
+}
+
+// CheckVersion keeps money from moving under rules with known faults: see Config.OldestProtocol. Every lane asks it.
+// The node may also just be replaying an old part of the chain.
+func CheckVersion(present, oldest chain.Protocol, payment *chain.Payment) *api.Error {
+	if present < oldest && !payment.ChangesValidators() {
+		return api.Refusef(api.CodeBehind, "as far as this node knows, the chain runs version %d of the protocol, and this build takes payments only from version %d on: the operators must switch", present, oldest)
+	}
+	return nil
+}
+
+// refuseInRetiredVersion does not leave that to the lane, which may run an earlier release.
+func (s *server) refuseInRetiredVersion(payment *chain.Payment) *api.Error {
+	return CheckVersion(s.Replica.Network().Protocol, s.OldestProtocol, payment)
 }
 
 func checkChain(network *chain.Network, payment *chain.Payment) *api.Error {

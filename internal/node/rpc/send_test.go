@@ -371,3 +371,16 @@ func TestARepeatGetsItsReceiptAtAStaleNodeButNotFromADiskThatMayBeOld(t *testing
 		wantState(t, f.send(f.sign(paid)), api.StateFinal)
 	})
 }
+
+func TestAStaleNodeDoubtsWhoMaySignAnAct(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := startIn(t, chain.LatestProtocol)
+		f.node.Intercept(func(_ *chain.Payment, reply func(api.Acceptance, *api.Error)) {
+			reply(api.Acceptance{}, api.Refusef(api.CodeActUnauthorized, "no such compliance key"))
+		})
+		freeze := f.Wrap(f.Act(0, &chain.Freeze{Case: chain.Case{Account: f.Address(1), Reference: "1"}}))
+		wantError(t, f.send(freeze).err, api.CodeActUnauthorized, api.ScopeSend)
+		f.node.SetHealth(true, true)
+		wantError(t, f.send(freeze).err, api.CodeBehind, api.ScopeSend)
+	})
+}

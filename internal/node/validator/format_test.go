@@ -206,11 +206,26 @@ func (n *network) moveTo(epoch chain.Epoch, version chain.Protocol) {
 
 func TestAChainInARetiredVersionTakesOnlyTheSwitch(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
-		n := newOldNetworkIn(t, t.TempDir(), 1, func(_ int, config *Config) { config.OldestProtocol = chain.OldestLiveProtocol })
+		// The last validator stands for one of an earlier release, which passes anything on.
+		n := newOldNetworkIn(t, t.TempDir(), 2, func(v int, config *Config) {
+			if v == 0 {
+				config.OldestProtocol = chain.OldestLiveProtocol
+			}
+		})
+		n.pay(1, 1)
+		n.expectPaid(0, 1)
 		n.Slot = chain.SlotAt(time.Now())
-		payment := n.Signed(n.Purchase(0, 1, 1))[0]
-		if err := n.members[0].Call(t.Context(), api.MethodSend, api.SendParams{Payment: payment.Append(nil)}, nil); err == nil || !strings.Contains(err.Error(), "must switch") {
-			t.Fatalf("a payment in version 1 gives %v", err)
+		_, direct := n.send(0, n.sign(n.purchase(), 1))
+		_, forwarded := n.send(1, n.sign(n.purchase(), 0))
+		raw := []chain.Bytes{n.Transfer(0, 0, 1, 1).Transfer.Raw}
+		for way, err := range map[string]error{
+			"a send": direct, "a forwarded send": forwarded,
+			"a transfer":              n.members[0].Call(t.Context(), "eth_sendRawTransaction", raw, nil),
+			"a transfer, with a wait": n.members[0].Call(t.Context(), "eth_sendRawTransactionSync", raw, nil),
+		} {
+			if err == nil || !strings.Contains(err.Error(), "must switch") {
+				t.Errorf("%s in version 1 gives %v", way, err)
+			}
 		}
 		n.moveTo(1, chain.LatestProtocol)
 		n.pay(0, 0)

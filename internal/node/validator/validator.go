@@ -407,7 +407,11 @@ func (n *node) Submit(payment *chain.Payment, reply func(api.Acceptance, *api.Er
 	case !n.running.Load():
 		reply(api.Acceptance{}, admission.CutOff())
 	case payment.Lane == n.self:
-		n.door.enter(payment, reply)
+		if refusal := rpc.CheckVersion(n.replica.Network().Protocol, n.OldestProtocol, payment); refusal != nil {
+			reply(api.Acceptance{}, refusal)
+		} else {
+			n.door.enter(payment, reply)
+		}
 	default:
 		n.forward.send(payment, reply)
 	}
