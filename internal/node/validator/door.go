@@ -48,10 +48,12 @@ func paymentsOf(callers []admission.Caller) []*chain.Payment {
 func (d *door) verify(batch *chain.Batch, callers []admission.Caller) {
 	payments, signed := paymentsOf(callers), callers[:0]
 	for i, good := range lane.VerifyPayments(batch, payments) {
-		if callers[i].Payment = payments[i]; good {
-			signed = append(signed, callers[i])
-		} else {
+		if callers[i].Payment = payments[i]; !good {
 			d.Answer(callers[i], admission.Answer{Refusal: api.Refusef(api.CodeBadSignature, "the payer did not sign this payment")})
+		} else if refusal := d.node.refuseRestricted(payments[i]); refusal != nil {
+			d.Answer(callers[i], admission.Answer{Refusal: refusal})
+		} else {
+			signed = append(signed, callers[i])
 		}
 	}
 	d.offer(signed)

@@ -1,0 +1,44 @@
+package validator
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/lab/memnet"
+)
+
+func TestALaneRefusesWhatIsRestrictedByEitherWay(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		n := newNetwork(t, 2)
+		n.pay(0, 0)
+		c, owner, guardian := n.operator(0), n.AccountKeys[0], n.AccountKeys[1]
+		defer c.Close()
+		joining := func() chain.Purchase {
+			terms := n.purchase()
+			terms.Payee, terms.Amount, terms.Reference = terms.Payer, 0, ""
+			return must(terms.SettingHome())
+		}
+		expect := func(p chain.Purchase, want api.Code) {
+			t.Helper()
+			for via := range n.members {
+				_, err := n.send(via, n.sign(p, 0))
+				if refusal, _ := errors.AsType[*api.Error](err); refusal == nil || refusal.Code != want || !refusal.Data.Refused {
+					t.Errorf("through validator %d: got %v, want the code %d", via, err, want)
+				}
+			}
+		}
+		expect(must(n.purchase().WithSale(chain.Sale{HoldUntil: chain.ExpiryAt(time.Now()), Fence: chain.Withdrawal})), api.CodeMalformed)
+
+		must(c.SetGuardian(t.Context(), owner, n.Address(1), time.Hour, chain.Final))
+		must(c.StopAccount(t.Context(), guardian, n.Address(0), chain.Final))
+		expect(joining(), api.Deny(chain.AccountStopped).Code)
+
+		must(c.ResumeAccount(t.Context(), guardian, n.Address(0), chain.Final))
+		if answer := must(n.send(1, n.sign(joining(), 0))); answer.Receipt == nil || answer.Receipt.Outcome != chain.Paid {
+			t.Errorf("once the stop has ended, the answer is %+v", answer)
+		}
+	})
+}
