@@ -39,7 +39,7 @@ fails pay "$employer" debtor.key 20
 kestrel frozen debtor.key
 
 echo "# A seizure needs both keys, and happens once."
-draft seize seize debtor.key --case "court 17/27" --amount 70 --to court.key
+draft seize seize debtor.key --case "court 17/27" --amount 70 --to court.key --no-payment
 fails enact seize officer.key
 enact seize supervisor.key
 enact seize

@@ -98,9 +98,10 @@ func (c *draftUnfreezeCommand) Run(ctx context.Context, out io.Writer) error {
 
 type draftSeizeCommand struct {
 	caseFlags
-	Amount  units    `required:"" help:"How much, such as 1000.00."`
-	To      account  `required:"" help:"Who gets the money."`
-	Payment chain.ID `placeholder:"ID" help:"The payment that this gives back to its payer. The seizure then counts as its refund. It needs an index that holds the account."`
+	Amount    units    `required:"" help:"How much, such as 1000.00."`
+	To        account  `required:"" help:"Who gets the money."`
+	Payment   chain.ID `required:"" xor:"payment" placeholder:"ID" help:"The payment that this gives back to its payer. The seizure then counts as its refund. It needs an index that holds the account."`
+	NoPayment bool     `required:"" xor:"payment" help:"This gives back no payment. If it does, that payment can still be refunded as well."`
 	indexFlags
 	payeeFlag
 }
@@ -114,7 +115,7 @@ func (c *draftSeizeCommand) Run(ctx context.Context, out io.Writer) error {
 		return err
 	}
 	seize := &chain.Seize{Case: open, To: chain.Address(c.To), Amount: chain.Amount(c.Amount)}
-	if c.Payment != (chain.ID{}) {
+	if !c.NoPayment {
 		if err := c.namePayment(ctx, seize); err != nil {
 			return explainRefund(err)
 		}

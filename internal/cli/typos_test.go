@@ -48,7 +48,7 @@ func TestNoMoneyGoesUnconfirmedToAnUnusedAddressWithoutAChecksum(t *testing.T) {
 		"capture " + chain.ID{1}.String() + " --key KEY --amount 2 --split " + typo + "=1",
 		"payout KEY.typo --key KEY --id wages",
 		"act draft issue 1 --issuer KEY --out KEY.act --to " + typo,
-		"act draft seize SHOP --case a --amount 1 --out KEY.act --to " + typo,
+		"act draft seize SHOP --no-payment --case a --amount 1 --out KEY.act --to " + typo,
 	} {
 		if asked, err := w.answering("\n", line); !errors.Is(err, errNotConfirmed) || !strings.Contains(asked, typo) || strings.Contains(asked, used) {
 			t.Errorf("%s asks %q, and ends with %v", line, asked, err)

@@ -374,7 +374,7 @@ test("a frozen account says so, and its history has the freeze and the seizure",
   await pay(4, "--amount", "9", "--to", debtor);
   enact("compliance", ...officers, "--out", "compliance.act");
   enact("freeze", debtor);
-  enact("seize", debtor, "--amount", "4", "--to", key(4));
+  enact("seize", debtor, "--amount", "4", "--to", key(4), "--no-payment");
   await search(debtor);
   await shows("main", /5.00 XTSFrozen: it cannot pay\..*seizure \d{4}-.*−4.00 XTS.*freeze \d{4}-/);
 });
