@@ -7,7 +7,9 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/lab/memnet"
+	"kestrel/internal/state/replica"
 )
 
 func TestALaneRefusesWhatIsRestrictedByEitherWay(t *testing.T) {
@@ -41,4 +43,27 @@ func TestALaneRefusesWhatIsRestrictedByEitherWay(t *testing.T) {
 			t.Errorf("once the stop has ended, the answer is %+v", answer)
 		}
 	})
+}
+
+func TestALaneThatIsBehindDeniesNothingAndNoneRefusesWhatHasExecuted(t *testing.T) {
+	network := chaintest.NewNetworkIn(chain.LatestProtocol, 1, 2, 1000)
+	disk := network.NewNode(replica.Options{})
+	nothing := func(payer, payee int) chain.Purchase {
+		terms := network.Purchase(payer, payee, 0)
+		terms.Reference = ""
+		return terms
+	}
+	earlier, later := must(nothing(0, 0).SettingHome()), must(nothing(0, 1).AdmittingToHome())
+	disk.Finalize(earlier,
+		must(nothing(0, 0).WithKeyChange(chain.KeyChange{Action: chain.SetGuardian, Guardian: chain.Guardian{Account: network.Address(1), DelaySeconds: 60}})),
+		must(nothing(1, 0).WithKeyChange(chain.KeyChange{Action: chain.StopAccount})))
+	n := &node{replica: disk.Reader} // It does not run, so it is stale.
+	n.seat.Store(new(seatReport))
+	payments := network.Signed(earlier, later)
+	if refusal := n.refuseRestricted(&payments[0]); refusal != nil {
+		t.Errorf("the repeat of a change from before the stop gives %v", refusal)
+	}
+	if refusal := n.refuseRestricted(&payments[1]); refusal == nil || refusal.Code != api.CodeBehind {
+		t.Errorf("a new change gives %v", refusal)
+	}
 }

@@ -103,13 +103,10 @@ test("a mandate is held to its budget, and a guardian recovers the account", pat
   const account = owner.address;
   const pay = (key: sdk.Signer, amount: bigint) =>
     client.pay(sdk.onBehalfOf(account, key), client.prepare({ ...order(gym.address, amount), payer: account }), locked);
-  // A node that is not current, as after a pause of the machine, does not judge a key. The void purchase then expires.
-  const payJudged = (key: sdk.Signer, amount: bigint) =>
-    pay(key, amount).catch((no) => (no instanceof sdk.ExpiredError ? pay(key, amount) : Promise.reject(no)));
   await client.pay(devnet.key(0), client.prepare(order(account, sdk.parseAmount("5"))), locked);
   await client.keys.authorize(owner, gym.address, sdk.mandate(gym.address, 30n, 3600), locked);
   assert.equal((await pay(gym, 20n)).signer, gym.address);
-  await assert.rejects(payJudged(gym, 20n), { name: "DeniedError", reason: "over_budget" });
+  await assert.rejects(pay(gym, 20n), { name: "DeniedError", reason: "over_budget" });
   assert.equal((await client.keys.list(account, locked)).keys[1]?.spent, "20");
   const request = client.newRequest({ payee: gym.address, amount: 8n, open: true });
   const collect = (extra: bigint) => client.payRequest(sdk.onBehalfOf(account, gym), request, { extra, ...locked });
@@ -119,11 +116,11 @@ test("a mandate is held to its budget, and a guardian recovers the account", pat
 
   await client.keys.setGuardian(owner, { account: guardian.address, delay_seconds: 1 }, locked);
   await client.keys.stop(guardian, account, locked);
-  await assert.rejects(payJudged(owner, 1n), { reason: "account_stopped" });
+  await assert.rejects(pay(owner, 1n), { reason: "account_stopped" });
   const { time } = await client.keys.recover(guardian, account, fresh.address);
   while ((await client.block()).slot * 500 < time + 1000) await new Promise((resolve) => setTimeout(resolve, 100));
   await pay(fresh, 1n);
-  await assert.rejects(payJudged(owner, 1n), { reason: "key_unknown" });
+  await assert.rejects(pay(owner, 1n), { reason: "key_unknown" });
   assert.equal((await client.keys.list(account)).root, fresh.address);
 });
 

@@ -115,7 +115,7 @@ final class PaymentTest {
     t.accept().prove(PAID, 1, Level.FINAL).told("PAID FINAL");
   }
 
-  /** A node that is not current accepts what it would deny. */
+  /** A node that has yet to see an earlier payment accepts what it would then deny. */
   static void testADenialTakesTwoSecondsAfterAnAcceptedSend() {
     PaymentTest t = new PaymentTest().accept().answer("state", "dropped");
     t.chain.run(25);
