@@ -41,4 +41,5 @@ We changed the second word of the generator's seed, which redraws every run as a
 These are computed, not measured. So it is stricter about a claim that is mostly broken, and more lenient about one that is broken at times. Misses without a known cause fail in any seed, and more seeds are run.
 The changed tests passed in eight streams of eight, and the two with forty validators in five of five.
 
-**What is left.** The sweeps of thousands of seeds allow no miss, and were not run in another stream. `knownMisses` still bounds 29 rates, each with a chance of up to 1% to fail on either side.
+**What is left.** The sweeps of thousands of seeds allow no miss, and only a few were run in another stream. One then reached a moment in 7 runs where it wanted 10, so `sweepReaching` now takes more seeds for that.
+`TestLanesGetFairSharesOfTheDisks` failed there, with quiet lanes treated unfairly in 3 seeds of 20. The judge knows no cause for that, and the test is unchanged. `knownMisses` still bounds 29 rates, each with a chance of up to 1% to fail on either side.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -100,19 +101,24 @@ func TestTheTotalHoldsWhileMoneyIsIssued(t *testing.T) {
 	sweepReaching(t, stormyMoney, 150, Issue, Redemption, StaleAct, Restore, Revocation)
 }
 
-// sweepReaching fails if a seed does, or if fewer than ten reach one of the moments.
+// sweepReaching fails if a seed does. Ten must reach each of the moments, for which it takes up to three times as many.
 func sweepReaching(t *testing.T, weather Weather, seeds uint64, moments ...Moment) {
 	if testing.Short() || raceDetector {
-		seeds = 5
+		seeds, moments = 5, nil
 	}
-	summary := Sweep(t.Context(), weather, 1, seeds, 10)
-	for _, failure := range summary.Failures {
-		t.Errorf("%v\nreplay it: go run ./cmd/kestrel sim --verbose --weather %s --first %d", failure.Violation, weather, failure.Seed)
+	reached := map[Moment]int{}
+	for first := uint64(1); first == 1 || len(moments) > 0 && first <= 3*seeds; first += seeds {
+		summary := Sweep(t.Context(), weather, first, seeds, 10)
+		for _, failure := range summary.Failures {
+			t.Errorf("%v\nreplay it: go run ./cmd/kestrel sim --verbose --weather %s --first %d", failure.Violation, weather, failure.Seed)
+		}
+		for moment, runs := range summary.Reached {
+			reached[moment] += runs
+		}
+		moments = slices.DeleteFunc(moments, func(moment Moment) bool { return reached[moment] >= 10 })
 	}
 	for _, moment := range moments {
-		if runs := summary.Reached[moment]; seeds > 5 && runs < 10 {
-			t.Errorf("only %d runs reached %q", runs, moment)
-		}
+		t.Errorf("only %d runs reached %q", reached[moment], moment)
 	}
 }
 

@@ -155,7 +155,7 @@ func TestHostsThatAMajorityHasLeftDoNotCarryOnOnceTheNetworkHasGrown(t *testing.
 		move(0)
 		move(1)
 		n.resume(recovery.Order{})
-		thaw := time.After(shortLifetime)
+		thaw := time.After(shortLifetime + time.Second) // What a witness says is left of the freeze comes a moment late.
 		edits := n.newcomers(2)
 		n.Slot = chain.SlotAt(time.Now())
 		act := n.Act(0, &chain.SetValidators{NewEpoch: chain.NewEpoch{Epoch: 1, Protocol: chain.LatestProtocol, Edits: edits}, AllowHalt: true})
