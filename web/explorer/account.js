@@ -4,7 +4,7 @@ import { movesMoney } from "../js/kinds.js";
 import { ask, known } from "./api.js";
 import { askHistory, notHeld } from "./history.js";
 import { keysCard } from "./keys.js";
-import { cannotKnow, card, faint, formatTime, fragment, headline, lacksEarlier, money, mono, pager, paymentTable, table, warning, zone } from "./parts.js";
+import { cannotKnow, card, faint, formatTime, fragment, gainOf, headline, lacksEarlier, money, mono, pager, paymentTable, table, warning, zone } from "./parts.js";
 
 const [daysShown, mostDays, longestReference] = [7, 366, 64];
 const dayMillis = 24 * 60 * 60 * 1000;
@@ -37,7 +37,9 @@ const reachesBack = (date) => Boolean(known.since) && date <= dateOf(known.since
 
 function listOf({ payments, next, as_of }, address, { from, direction }, filtered) {
   // The index also files holds, releases and changes of keys under a direction, though no money comes or goes.
-  const rows = direction ? payments.filter(movesMoney) : payments;
+  // And it files a payer's own part of its split as incoming, though the account ends with less.
+  const belongs = (payment) => movesMoney(payment) && (direction !== "in" || gainOf(payment, address) >= 0n);
+  const rows = direction ? payments.filter(belongs) : payments;
   const isCut = rows.length > 0 && !next && (!from || reachesBack(from));
   return [paymentTable(rows, next ? "None on this page, but older ones may match." : describeNone(filtered, as_of), address), isCut ? lacksEarlier(as_of) : ""];
 }

@@ -37,6 +37,6 @@ export async function ask(path, parameters = {}) {
     .then((response) => response.json())
     .catch(() => ({ error: { reason: "unreachable", message: "the index did not answer" } }));
   if (answer.error?.reason === "invalid_request") malformed.set(url, answer);
-  if (answer.error) throw Object.assign(new Error(answer.error.message), { reason: answer.error.reason });
+  if (answer.error) throw Object.assign(new Error(answer.error.message), { reason: answer.error.reason, asOf: answer.as_of });
   return answer;
 }

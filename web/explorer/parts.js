@@ -97,9 +97,10 @@ export function blockTable(blocks) {
 // With an account, amounts are signed from its side.
 export function paymentTable(payments, ifEmpty, account) {
   const party = (address) => (address === account ? faint("this account") : isAccount(address) ? shortLink("account", address) : faint("none"));
-  const payees = ({ payee, postings = [], legs = postings }) => {
+  const payees = (payment) => {
+    const { payee, postings = [], legs = postings } = payment;
     if (legs.length < 2) return party(payee);
-    return element("span", {}, party(legs.some(({ to }) => to === account) ? account : payee), faint(` +${legs.length - 1}`));
+    return element("span", {}, party(sourceOf(payment) !== account && legs.some(({ to }) => to === account) ? account : payee), faint(` +${legs.length - 1}`));
   };
   // The tags come first, so that a long reference cannot push them out of sight.
   const purpose = (payment) => {
@@ -127,12 +128,15 @@ function amountOf(payment, account) {
   return hold.state === "open" ? faint(money(formatAmount(hold.held)), " held") : faint("was ", money(formatAmount(hold.amount)));
 }
 
-function movedBy({ amount, total = amount, outcome, payer, payee, postings, legs }, account) {
+// gainOf returns by how much a paid payment has raised an account's balance.
+export function gainOf({ amount, payer, payee, postings = [{ from: payer, to: payee, amount }] }, account) {
+  return postings.reduce((gain, part) => gain + BigInt(part.amount) * BigInt((part.to === account) - (part.from === account)), 0n);
+}
+
+function movedBy(payment, account) {
+  const { amount, total = amount, outcome, legs } = payment;
   if (outcome !== "paid") return element("s", { className: "faint" }, formatAmount(legs?.find(({ to }) => to === account)?.amount ?? total));
-  let gain = 0n;
-  for (const part of postings ?? [{ from: payer, to: payee, amount }]) {
-    gain += BigInt(part.amount) * BigInt((part.to === account) - (part.from === account));
-  }
+  const gain = gainOf(payment, account);
   if (gain === 0n) return formatAmount(total);
   return gain > 0n ? element("span", { className: "good" }, `+${formatAmount(`${gain}`)}`) : `−${formatAmount(`${-gain}`)}`;
 }

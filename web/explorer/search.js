@@ -5,6 +5,7 @@ import { askHistory, excuse, notHeld } from "./history.js";
 import { cannotKnow, card, fragment, headline, lacksEarlier, notice, paymentTable, reference, shortLink, warning } from "./parts.js";
 
 const mostAccounts = 8;
+const mistyped = "It looks like an account, but its capitals do not match its checksum, so a digit may be wrong. ";
 
 // The account is the one that the person was looking at, if any.
 export const searchLink = (text, account) => fragment(`search/${encodeURIComponent(text)}`, { account });
@@ -12,9 +13,9 @@ export const searchLink = (text, account) => fragment(`search/${encodeURICompone
 export async function search({ account }, encoded) {
   // Spaces count only in a reference.
   const text = decodeURIComponent(encoded);
-  const name = text.trim();
+  const name = text.trim().replace(/^0X/, "0x");
   if (/^kestrel:0x/i.test(name)) return { redirect: `#/request/${encodeURIComponent(name)}` };
-  if (/^0x[0-9a-f]{64}$/i.test(name)) return { redirect: `#/payment/${name}` };
+  if (/^0x[0-9a-f]{64}$/i.test(name)) return { redirect: `#/payment/${name.toLowerCase()}` };
   const named = /^0x[0-9a-f]{40}$/i.test(name) && (await ask("search", { q: name }).catch(excuse("invalid_request")));
   if (named.account) return { redirect: `#/account/${named.account}` };
 
@@ -24,10 +25,14 @@ export async function search({ account }, encoded) {
   return { title: "Search", content: [headline("Search", reference(text)), ...found.flat(), ...others, ...askForAccount(text).content] };
 }
 
+const lookUp = (q) => ask("search", { q }).catch(notHeld)
+  .catch((error) => (["invalid_request", "not_found", "forbidden"].includes(error.reason) ? { missing: error.reason } : Promise.reject(error)));
+
 async function withNumber(name) {
   if (!/^#?\d[\d,]*$/.test(name)) return [];
   const q = name.replace(/\D/g, "");
-  const { block, unknown } = await ask("search", { q }).catch(notHeld).catch(excuse("invalid_request", "not_found", "forbidden"));
+  const { block, unknown, missing } = await lookUp(q);
+  if (missing === "not_found") return [card("Block", "", element("p", {}, "The index has no block with this number so far."))];
   if (unknown) return [card("Block", "", cannotKnow(unknown))];
   return block ? [card("Block", "", element("p", {}, link("block", block.number, `Block ${count(block.number)}`), " has this number."))] : [];
 }
@@ -35,7 +40,9 @@ async function withNumber(name) {
 // Digits that lack their 0x may be a reference too, so they only get a link.
 async function withoutPrefix(name) {
   if (!/^([0-9a-f]{40}|[0-9a-f]{64})$/i.test(name)) return [];
-  const { account, payment, unknown } = await ask("search", { q: `0x${name}` }).catch(notHeld).catch(excuse("invalid_request", "not_found", "forbidden"));
+  const { account, payment, unknown, missing } = await lookUp(`0x${name}`);
+  if (missing === "not_found") return [card("With 0x", "", element("p", {}, "The index has no payment with this id so far."))];
+  if (missing === "invalid_request") return [card("With 0x", "", element("p", {}, `Nothing has this address. ${mistyped}`))];
   if (unknown) return [card("With 0x", "", cannotKnow(unknown))];
   if (payment) return [card("Payment", "", element("p", {}, shortLink("payment", payment.id), " has this id."))];
   return account ? [card("Account", "", element("p", {}, shortLink("account", account), " has this address."))] : [];
@@ -60,7 +67,7 @@ function askForAccount(text) {
     event.preventDefault();
     location.hash = fragment(`account/${account.value.trim()}`, { reference: text });
   };
-  const slip = /^0x[0-9a-f]{40}$/i.test(text.trim()) ? "It looks like an account, but its capitals do not match its checksum, so a digit may be wrong. "
+  const slip = /^0x[0-9a-f]{40}$/i.test(text.trim()) ? `Nothing has this address. ${mistyped}`
     : /^\s*0x/i.test(text) ? "It is no account (0x and 40 digits) and no payment's id or Ethereum hash (0x and 64 digits). " : "";
   return notice("Is it a reference?", `${slip}To find a payment by its reference, give the account of its payer or payee. To see whether an order is paid, search for its request (kestrel:0x…).`, form);
 }

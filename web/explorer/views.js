@@ -124,10 +124,17 @@ function describeSeal(found, asOf) {
 // The payment that the page last showed, if that was provisional.
 let revocable;
 
-async function payment({ page }, id) {
+// hasExpired says whether an index that does not find a payment would have had it, if it could ever be made. Only a purchase's id begins with an expiry.
+function hasExpired(id, asOf) {
+  return id.endsWith("706179") && !known.someAccounts && !asOf?.since && asOf?.final_time >= 1000 * Number(id.slice(0, 10));
+}
+
+async function payment({ page }, key) {
+  const id = key.toLowerCase();
   const answer = await ask(`payments/${id}/refunds`, { page, limit: pageSize })
-    .catch((error) => (error.reason === "not_found" && id === revocable ? null : Promise.reject(error)));
-  if (!answer) return { ...notice("Not paid for now", "This payment was provisional, and may have been revoked. This page will show it if it returns."), live: true };
+    .catch((error) => (error.reason === "not_found" && (id === revocable || hasExpired(id, error.asOf)) ? error : Promise.reject(error)));
+  if (hasExpired(id, answer.asOf)) return notice("Expired unpaid", "A payment with this id was never made, and never can be. Another attempt at the same order has its own id.");
+  if (answer instanceof Error) return { ...notice("Not paid for now", "This payment was provisional, and may have been revoked. This page will show it if it returns."), live: true };
   const { payment: found, refunded, payments: refunds, next } = answer;
   revocable = found.level === "provisional" && id;
   const party = (address) => isAccount(address) && mono(link("account", address));
@@ -139,7 +146,7 @@ async function payment({ page }, id) {
     element("section", { className: "card" },
       hasAmount(found) ? element("p", { className: "sum" }, ...describeSum(found)) : "",
       facts({
-        Outcome: paid ? effectOf(found) : `No money moved. ${whyDeclined(found)}`,
+        Outcome: paid ? effectOf(found) : `${kind === "cancellation" ? "The cancellation was declined" : "No money moved"}. ${whyDeclined(found)}`,
         Level: element("span", {}, badge(found.level), " ", faint(levels[found.level])),
         Seal: describeSeal(found, answer.as_of),
         Time: time(found.time),
@@ -156,6 +163,7 @@ async function payment({ page }, id) {
         "Ethereum hash": found.transfer && mono(found.transfer.hash),
       })),
   ];
+  if (kind === "cancellation" && found.reason === "already_paid") content.push(...(await withReference(found.payee, found.reference)));
   if (found.hold) content.push(...stepCards((await ask(`holds/${id}`)).steps));
   if (refunded !== "0" || found.refunds_incomplete) {
     const sum = `${found.refunds_incomplete ? "At least " : ""}${formatAmount(refunded)} of ${formatAmount(found.total ?? found.amount)} given back`;
@@ -203,11 +211,13 @@ function describeOriginal({ refunds, is_refund }) {
 
 async function request(_, encoded) {
   const uri = decodeURIComponent(encoded);
-  const { state, payment: found, extra, more_extra, reusable } = await ask("request", { uri, level: "locked" })
-    .catch((error) => (error.reason === "invalid_request" && /a reusable request/.test(error.message) ? { reusable: true } : Promise.reject(error)));
+  const { state, payment: found, extra, more_extra, cancelled, reusable, malformed } = await ask("request", { uri, level: "locked" })
+    .catch((error) => (error.reason === "invalid_request" ? { reusable: /a reusable request/.test(error.message), malformed: error.message } : Promise.reject(error)));
   if (reusable) return printedCode(uri);
+  if (malformed) return notice("Not a request", `The index cannot read it: ${malformed.replace(/^uri: (malformed: )?/, "")}.`);
   if (extra) return paidTooOften([found, ...extra], more_extra);
   if (found) return payment({}, found.id); // The page stays with the request, since another account may yet pay it.
+  if (cancelled) return notice("Cancelled", "The shop cancelled this request. Nobody paid it, and nobody can any more.");
   if (state === "expired") return notice("Expired unpaid", "Nobody paid this request, and nobody can any more.");
   return { ...notice("Not paid yet", "This request can still be paid. This page will show the payment once it is locked."), live: true };
 }

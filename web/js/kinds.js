@@ -1,5 +1,7 @@
 // What both pages call a receipt. The chain's outcome "paid" only says that it took effect, and many kinds pay nobody.
 
+const ofHomes = "This paid nobody. It only says which small nodes follow an account.";
+
 // Each kind has a title, a word for having taken effect, and whether it moves money into or out of an account.
 const kinds = {
   payment: { title: "Payment", done: "paid", moves: true },
@@ -7,8 +9,11 @@ const kinds = {
   capture: { title: "Capture", done: "paid", moves: true },
   hold: { title: "Hold", done: "placed", effect: "A hold pays nobody. Only its captures do." },
   release: { title: "Release", effect: "This paid nobody. What was left of the hold went back to its payer." },
-  cancel_request: { title: "Cancelled request", effect: "This paid nobody. The shop's request can no longer be paid." },
-  home: { title: "Change to a home", effect: "This paid nobody. It only says which small nodes follow an account." },
+  cancellation: { title: "Cancellation of a request", effect: "This paid nobody. The shop's request can no longer be paid." },
+  joining: { title: "Joining a home", effect: ofHomes },
+  leaving: { title: "Leaving a home", effect: ofHomes },
+  admission: { title: "Admission to a home", effect: ofHomes },
+  removal: { title: "Removal from a home", effect: ofHomes },
   keys: { title: "Change of keys" },
   empty: { title: "Empty transfer" },
   issue: { title: "Issue of money", moves: true },
@@ -20,11 +25,12 @@ const kinds = {
 };
 
 const keyChanges = ["authorize_key", "revoke_key", "set_guardian", "cancel_recovery", "stop_account", "resume_account", "recover_account", "keep_only_keys"];
+const byDetails = { hold: "hold", capture: "capture", release: "release", cancel_request: "cancellation", admit_to_home: "admission", remove_from_home: "removal" };
 
-export function kindOf({ act, amount, is_refund, details }) {
+export function kindOf({ act, amount, payee, is_refund, details }) {
   if (keyChanges.includes(details?.kind)) return "keys";
-  if (["set_home", "admit_to_home", "remove_from_home"].includes(details?.kind)) return "home";
-  if (["hold", "capture", "release", "cancel_request"].includes(details?.kind)) return details.kind;
+  if (details?.kind === "set_home") return BigInt(payee) === 0n ? "leaving" : "joining";
+  if (Object.hasOwn(byDetails, details?.kind)) return byDetails[details.kind];
   if (act) return { issue: "issue", redeem: "redemption", freeze: "freeze", unfreeze: "unfreeze", seize: "seizure" }[act.kind] ?? "act";
   if (amount === "0") return "empty"; // An Ethereum wallet sends one to use up a nonce.
   return is_refund ? "refund" : "payment";

@@ -17,7 +17,7 @@ export function showSearch(feed, explorer) {
   form.query.oninput = () => form.query.setCustomValidity("");
   form.onsubmit = (event) => {
     event.preventDefault();
-    const key = form.query.value.replace(/[\s,#]/g, "").replace(/^(?=[0-9a-f]{40})/i, "0x");
+    const key = form.query.value.replace(/[\s,#]/g, "").replace(/^(0x)?(?=[0-9a-f]{40})/i, "0x");
     const kind = Object.keys(shapes).find((one) => shapes[one].test(key));
     if (kind) return void (location.hash = `/${kind}/${key}`);
     form.query.setCustomValidity("Give a block's number, an account (0x and 40 digits) or a payment's id (0x and 64).");

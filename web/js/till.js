@@ -13,6 +13,7 @@ const explanations = {
   ExpiredError: "The request has expired, and nothing was paid.",
   ConnectionError: "That did not work: no node answers.",
   NoTimeError: "That did not work: no node is current just now.",
+  TimeoutError: "That did not work: no current node answered in time.",
   UndecidedError: "No node has said whether that was paid. Paying it again is safe.",
 };
 const explain = (error) => explanations[error.name] ?? `That did not work: ${error.message}.`;
@@ -84,7 +85,6 @@ class Till {
   }
 
   async ring(amount) {
-    for (const level of levels) mark(level);
     if (!this.#funded) await this.topUp();
     await this.#showRequest(amount, 10);
     await this.tap();
@@ -120,14 +120,15 @@ class Till {
   }
 
   async #showRequest(amount, lifetimeSeconds) {
-    this.#asking.abort();
-    for (const level of levels) mark(level);
     const client = await this.#client();
     await client.time({ signal: AbortSignal.timeout(10_000) });
     // Nodes refuse such an amount, but only the request's expiry would prove that to the wallet.
     const { supply } = await client.governance({ signal: AbortSignal.timeout(10_000) });
     if (BigInt(amount) > BigInt(supply)) throw new Error("the amount is more than all the money there is");
     this.#request = client.newRequest({ payee: this.shop, amount, reference: `till ${nextOrder()}`, lifetimeMs: 1000 * lifetimeSeconds });
+    // Until here the earlier code stays up, so its payment must still show.
+    this.#asking.abort();
+    for (const level of levels) mark(level);
     const uri = formatRequest(this.#request);
     byId("code").replaceChildren(qrCode(uri, "The shop's payment request, as a QR code"));
     setText(byId("request-uri"), uri);

@@ -353,3 +353,56 @@ test("both pages show an address with its checksum, but add none to one that may
   await visit(`account/${unused}`);
   await shows("main", unused);
 });
+
+const newRequest = async (reference) => (await run("request", "--to", key(1), "--amount", "3", "--reference", reference)).uri;
+
+test("a cancelled request is called so, and a declined cancellation leads to the payment", async () => {
+  const dropped = await newRequest("dropped");
+  const { receipt: done } = await run("cancel", dropped, "--key", key(1));
+  const served = await newRequest("served");
+  const { receipt: paid } = await run("pay", served, "--key", key(0));
+  await run("cancel", served, "--key", key(1)).catch(() => {});
+  const { payments } = await until(`${devnet.index}/v1/accounts/${shop}/payments?reference=served&outcome=declined`, ({ payments }) => payments?.length);
+  await visit(`request/${encodeURIComponent(dropped)}`);
+  await shows("main", /^CancelledThe shop cancelled this request/);
+  await visit(`payment/${payments[0].id}`);
+  await shows("main", /^Cancellation of a requestdeclined.*The cancellation was declined/);
+  await row(paid).waitFor();
+  await visit(`account/${shop}`);
+  assert.match(await cell(done, "reference"), /^cancellation dropped/);
+});
+
+test("a payer's split with a part for itself names its payee, and is not incoming", async () => {
+  const own = await pay("50", "own part", "--split", `${payer}=5`, "--split", `${platform}=2`);
+  await indexed(devnet.index, own);
+  await visit(`account/${payer}`);
+  assert.equal(await row(own).locator(".to a").getAttribute("href"), `#/account/${shop}`);
+  await visit(`account/${payer}?direction=in`);
+  assert.equal(await row(own).count(), 0);
+});
+
+test("each change to a home has its own word", async () => {
+  await visit("");
+  const words = await page.evaluate(async ([keeper, nobody]) => {
+    const { kindOf } = await import("/js/kinds.js");
+    return [["set_home", keeper], ["set_home", nobody], ["admit_to_home", keeper], ["remove_from_home", keeper]].map(([kind, payee]) => kindOf({ details: { kind }, payee }));
+  }, [shop, `0x${"0".repeat(40)}`]);
+  assert.deepEqual(words, ["joining", "leaving", "admission", "removal"]);
+});
+
+test("the explorer says in plain words what it cannot find or read", async () => {
+  const cutShort = (await newRequest("cut")).slice(0, -9);
+  for (const [path, words] of [
+    [`search/${"12".repeat(32)}`, "no payment with this id"],
+    [`search/ABcdef${"0".repeat(34)}`, "Nothing has this address"],
+    [`search/0xABcdef${"0".repeat(34)}`, "Nothing has this address"],
+    [`payment/0x60000000${"12".repeat(25)}706179`, /^Expired unpaid/],
+    [`payment/0xf0000000${"12".repeat(25)}706179`, /^Not found/],
+    [`search/${split.id.toUpperCase()}`, "basket"],
+    [`payment/${split.id.toUpperCase()}`, "basket"],
+    [`request/${encodeURIComponent(cutShort)}`, /^Not a requestThe index cannot read it: this is not/],
+  ]) {
+    await visit(path);
+    await shows("main", words);
+  }
+});

@@ -288,7 +288,7 @@ test("an index of some accounts does not speak for the whole chain", async (t) =
 });
 
 test("it explains what it cannot find", async () => {
-  for (const [text, answer] of [["order 17?", "Is it a reference?"], ["#99999999", /^Search#99999999Is it a reference/], [`0x${"12".repeat(20)}`, "has no payments"]]) {
+  for (const [text, answer] of [["order 17?", "Is it a reference?"], ["#99999999", /^Search#99999999BlockThe index has no block with this number so far.Is it a reference/], [`0x${"12".repeat(20)}`, "has no payments"]]) {
     await search(text);
     await shows("main", answer);
   }

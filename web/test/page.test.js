@@ -220,6 +220,30 @@ test("the till refuses an amount above the supply without a request", async () =
   assert.equal(await page.textContent("#request-uri"), before);
 });
 
+test("the till goes on watching its code when a new request cannot be made", async () => {
+  await page.fill("#tap input", "7");
+  await page.click("#ask");
+  await shows("#till-note", "Scan the code");
+  const uri = await page.textContent("#request-uri");
+  await ring("0");
+  await shows("#till-note", "did not work");
+  const { id } = await kestrel("pay", "--json", "--timeout=2m", "--node", devnet.validators.join(), "--key", `${devnet.dir}/keys/account-0.key`, uri);
+  await page.locator(`#till-note a[href='#/payment/${id}']`).waitFor();
+});
+
+test("the till says in words that no node answered in time", async (t) => {
+  const visitor = await browser.newPage();
+  t.after(() => visitor.close());
+  await visitor.goto(devnet.dashboard);
+  await shows("#wallet", "Wallet", visitor);
+  await visitor.evaluate(async () => {
+    const { Client } = await import("/js/sdk.js");
+    Client.prototype.time = () => Promise.reject(new DOMException("signal timed out", "TimeoutError"));
+  });
+  await visitor.click("#ask");
+  await shows("#till-note", "no current node answered in time", visitor);
+});
+
 test("the till's balances follow money that it did not move", async () => {
   const [before, shop] = [await page.textContent("#shop"), (await page.getAttribute("#shop a", "href")).split("/").at(-1)];
   await kestrel("pay", "--json", "--node", devnet.validators.join(), "--key", `${devnet.dir}/keys/account-0.key`, "--to", shop, "--amount", "1", "--new-payees");
