@@ -66,7 +66,7 @@ func describeKeys(keys *client.Keys) string {
 
 // keyNote says in a history's column of states which key was changed, and which signed.
 func keyNote(p *api.IndexedPayment) (note string) {
-	if p.IsKeyChange() || p.IsHomeChange() {
+	if _, cancels := p.Cancels(); cancels || p.IsKeyChange() || p.IsHomeChange() {
 		note = " " + p.Kind().Name
 	}
 	if key := p.KeyChange().Key; key != (chain.Address{}) {

@@ -8,4 +8,6 @@
 
 **Fix.** Every command that asks an index then says that it is behind, and exits with 6.
 
-**Test.** `TestAStaleIndexsNoSaysThatItIsStale`.
+`kestrel history` also listed a cancellation as a `final` row with no label. It now names the kind.
+
+**Tests.** `TestAStaleIndexsNoSaysThatItIsStale`, `TestAHistoryDoesNotShowACancellationAsAPayment`.
