@@ -68,6 +68,8 @@ type Groups struct {
 	files   atomic.Pointer[map[string]groupFile]
 	current atomic.Pointer[GroupSet]
 	refused atomic.Bool
+	// listed says that the folder has ever been read.
+	listed atomic.Bool
 }
 
 // A GroupSet is the result of reading the folder. It never changes, and a nil one has no group.
@@ -123,18 +125,18 @@ func (s *GroupSet) All() []*Group {
 // Refused reports whether the latest reading failed for the folder, or for any file.
 func (g *Groups) Refused() bool { return g != nil && g.refused.Load() }
 
-// Unknown returns the names of the groups whose files have had a mistake ever since the start.
-func (g *Groups) Unknown() (names []string) {
+// IsUnknown reports whether a group may exist, although its file, or the folder, has had a fault ever since the start.
+func (g *Groups) IsUnknown(name string) bool {
 	if g == nil {
-		return nil
+		return false
 	}
-	for name, file := range *g.files.Load() {
-		if file.group == nil && CheckGroupName(name) == nil {
-			names = append(names, name)
-		}
-	}
-	slices.Sort(names)
-	return names
+	file, found := (*g.files.Load())[name]
+	return !g.listed.Load() || found && file.group == nil && CheckGroupName(name) == nil
+}
+
+// HasUnknown reports whether that holds for any name.
+func (g *Groups) HasUnknown() bool {
+	return g != nil && (!g.listed.Load() || slices.ContainsFunc(slices.Collect(maps.Keys(*g.files.Load())), g.IsUnknown))
 }
 
 // Changed returns a channel that is closed at the next change to any group. Call it before reading them.
@@ -190,6 +192,7 @@ func (g *Groups) reload(reread func(f groupFile, name, path string) groupFile) (
 			mistakes = append(mistakes, fmt.Errorf("%s: %w", path, file.err))
 		}
 	}
+	defer g.listed.Store(true)
 	return g.publish(files, false), errors.Join(mistakes...)
 }
 

@@ -230,3 +230,29 @@ func TestWebhooksPauseWhileTheirTokenIsWithdrawn(t *testing.T) {
 		receivers["narrowed"].await(2)
 	})
 }
+
+func TestAGroupThatIsUnknownSinceTheStartIsDeniedNothing(t *testing.T) {
+	onSQLite(t, func(t *testing.T, f *fixture) {
+		sale, folder := f.Purchase(0, 1, 5), t.TempDir()
+		f.node.Finalize(sale)
+		for _, inFolder := range []string{"", "groups"} { // In the second case the folder itself is missing.
+			holders := filepath.Join(folder, "access.toml")
+			writeAccess(t, holders, access.Entry{Name: "acme", Groups: []string{"acme"}}, access.Entry{Name: "shop", Accounts: []chain.Address{sale.Payee}})
+			must(0, os.WriteFile(filepath.Join(folder, "acme.csv"), []byte("address\n0x12\n"), 0o600))
+			s := f.start(func(c *index.Config) {
+				c.Groups, _ = access.OpenGroups(filepath.Join(folder, inFolder))
+				c.Access = must(access.Open(holders, c.Groups))
+			}).catchUp()
+			payment, totals := "/v1/payments/"+f.ID(sale).String(), "/v1/groups/acme/totals?from=2020-01-01&to=2020-01-02"
+			for asker, paths := range map[string][]string{"acme": {payment, totals, "/v1/groups"}, token: {totals, "/v1/groups"}} {
+				for _, path := range paths {
+					if status, text := s.raw("GET "+path, asker); status != http.StatusServiceUnavailable || !strings.Contains(text, "members are not known") {
+						t.Errorf("%s gives %s", path, text)
+					}
+				}
+			}
+			must(s.client("shop").Payment(insisting(t.Context()), f.ID(sale), chain.Final))
+			must(0, s.stop())
+		}
+	})
+}

@@ -128,6 +128,9 @@ func (q *queries) entries(p *params) query {
 
 func (q *queries) groups(*params) query {
 	return func(ctx context.Context, s *snapshot) (any, error) {
+		if grantOf(ctx).all && q.Groups.HasUnknown() {
+			return nil, errUnknownGroup
+		}
 		answer := api.Groups{AsOf: s.asOf}
 		for _, g := range q.Groups.All() {
 			if grantOf(ctx).coversGroup(g.Name) {

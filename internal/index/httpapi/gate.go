@@ -113,12 +113,17 @@ func (c *Config) othersPayment() error {
 	return errOthersPayment
 }
 
+// errUnknownGroup takes the place of any answer that would depend on who is a member.
+var errUnknownGroup = failure(api.IndexUnavailable, "the file of a group has a mistake or cannot be read, so its members are not known. The index's log says why")
+
 // findGroup is checkAccount for a group. A token for others cannot learn whether it exists.
 func (c *Config) findGroup(ctx context.Context, name string) (*access.Group, error) {
 	group := c.Groups.Find(name)
 	switch {
 	case !grantOf(ctx).coversGroup(name):
 		return nil, failure(api.IndexForbidden, "the token is not for the group %.70q", name)
+	case group == nil && c.Groups.IsUnknown(name):
+		return nil, errUnknownGroup
 	case group == nil:
 		return nil, failure(api.IndexNotFound, "this index has no group %.70q; its setting groups names their folder", name)
 	}
@@ -146,6 +151,8 @@ func (c *Config) admit(r *http.Request, who audience) (grant, error) {
 		g := grant{all: holder.AllAccounts, accounts: holder.Accounts, holder: holder, named: named, caller: holder.Hash, token: holder.ID()}
 		if who&(tenants|anyone) == 0 {
 			return g, g.checkAll()
+		} else if who&anyone == 0 && !g.all && slices.ContainsFunc(holder.Groups, c.Groups.IsUnknown) {
+			return g, errUnknownGroup
 		}
 		return g, nil
 	case who&anyone != 0 || named:

@@ -50,9 +50,9 @@ func (q *queries) settle(from, to api.Timestamp) query {
 func (q *queries) groupsToSettle(ctx context.Context) ([]*access.Group, error) {
 	g := grantOf(ctx)
 	groups := slices.DeleteFunc(q.Groups.All(), func(group *access.Group) bool { return !g.coversGroup(group.Name) })
-	switch unknown := slices.IndexFunc(q.Groups.Unknown(), g.coversGroup); {
-	case unknown >= 0:
-		return nil, failure(api.IndexUnavailable, "the file of a group has a mistake, so its members are not known. The index's log names the line")
+	switch {
+	case g.all && q.Groups.HasUnknown(): // The gate has refused a token that names one.
+		return nil, errUnknownGroup
 	case len(groups) == 0 && !g.all:
 		return nil, failure(api.IndexForbidden, "the token is for no group")
 	case len(groups) == 0:
