@@ -145,7 +145,8 @@ type List struct {
 	text    []byte
 	holders atomic.Pointer[map[chain.Hash]*Holder]
 	byID    atomic.Pointer[map[string]*Holder]
-	refused atomic.Bool
+	// read says that some reading has succeeded, and refused that the latest has not.
+	read, refused atomic.Bool
 }
 
 // Open reads the file. Its entries may name the groups, which may be nil, and which the caller reloads.
@@ -160,7 +161,10 @@ func Open(path string, groups *Groups) (*List, error) {
 
 // Reload reads the file again, and reports whether it has changed. After an error the entries stay as they were.
 func (l *List) Reload() (changed bool, err error) {
-	defer func() { l.refused.Store(err != nil) }()
+	defer func() {
+		l.refused.Store(err != nil)
+		l.read.CompareAndSwap(false, err == nil)
+	}()
 	text, err := textfile.Read(l.path)
 	if err != nil || bytes.Equal(text, l.text) {
 		return false, err
@@ -194,6 +198,9 @@ func (l *List) Reload() (changed bool, err error) {
 
 // Refused reports whether the latest reading failed.
 func (l *List) Refused() bool { return l.refused.Load() }
+
+// Unknown reports whether every reading since the start has failed.
+func (l *List) Unknown() bool { return l != nil && !l.read.Load() }
 
 func parse(text []byte) ([]Entry, error) {
 	var f file

@@ -58,6 +58,9 @@ func (c *exportCommand) Run(ctx context.Context, out io.Writer) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, disk.Close()) }()
+	if !disk.HasRows(store.Purpose) && !disk.HasRows(store.Headers) && !disk.HasRows(store.SlicedBase) { // as a sliced node's that has yet to begin
+		return fmt.Errorf("%w: no node with a ledger has run on it", replica.ErrPurpose)
+	}
 	bucket, err := c.openBucket()
 	if err != nil {
 		return err

@@ -19,7 +19,7 @@ type reloadedFiles struct {
 // isUnused reports whether no node has run on a data folder.
 func isUnused(data string) bool {
 	entries, _ := os.ReadDir(data) // Opening the folder reports any fault.
-	return len(entries) == 0
+	return len(entries) == 0 || len(entries) == 1 && entries[0].Name() == "lost+found"
 }
 
 // opened takes the error of a file's first reading, and what tells from now on whether the file is refused.

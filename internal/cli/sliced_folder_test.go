@@ -19,6 +19,7 @@ import (
 	"kestrel/internal/state/genesis"
 	"kestrel/internal/state/replica"
 	"kestrel/internal/state/slicing"
+	"kestrel/internal/state/store"
 )
 
 func TestNoCommandTakesASlicedNodeForOneWithALedger(t *testing.T) {
@@ -54,11 +55,12 @@ func TestNoCommandTakesASlicedNodeForOneWithALedger(t *testing.T) {
 		if stop(); <-stopped != nil {
 			t.Error("the sliced node has failed")
 		}
-		for _, line := range []string{
-			fmt.Sprintf("export %s/after --end %[1]s/end.act --alone --no-bucket --validators %#x", dir, w.Genesis.Network.Validators[0][:]),
-			"verify",
-		} {
-			if err := run(t.Context(), strings.Fields(fmt.Sprintf("%s --genesis %s/genesis --data %[2]s/sliced", line, dir)), t.Output()); !errors.Is(err, replica.ErrPurpose) {
+		if young, err := store.Open(dir+"/young", w.Genesis.Network.ID); err != nil || young.Close() != nil {
+			t.Fatal(err)
+		}
+		export := fmt.Sprintf("export %s/after --end %[1]s/end.act --alone --no-bucket --validators %#x", dir, w.Genesis.Network.Validators[0][:])
+		for _, line := range []string{export + " --data DIR/sliced", export + " --data DIR/young", "verify --data DIR/sliced"} {
+			if err := run(t.Context(), strings.Fields(strings.ReplaceAll(line+" --genesis DIR/genesis", "DIR", dir)), t.Output()); !errors.Is(err, replica.ErrPurpose) {
 				t.Errorf("%s gives %v", line, err)
 			}
 		}

@@ -159,6 +159,8 @@ func (c *Config) admit(r *http.Request, who audience) (grant, error) {
 		return grant{named: named, caller: limit.SourceOf(r.RemoteAddr)}, nil
 	case c.Logins != nil && strings.HasPrefix(token, chain.LoginPrefix):
 		return c.admitLogin(r, token, who)
+	case token != "" && c.Access.Unknown():
+		return grant{}, failure(api.IndexUnavailable, "the access file has a mistake, so the index knows no token. Its log names the line")
 	case token == "" && c.Logins != nil:
 		return grant{}, failure(api.IndexUnauthorized, "accounts are private: this needs a login or a token, in the header 'Authorization: Bearer TOKEN'")
 	case token == "":
