@@ -190,10 +190,11 @@ func (r *stockReceiver) record(x *indexProcess) (record receiverRecord) {
 }
 
 // standing returns the payments in a range of seqs that a shop would hold for paid, if it went by the highest sequence of each.
+// It ignores the recheck that each start asks for, so the revocations alone must make its books right.
 func (r receiverRecord) standing(after, through uint64) map[chain.ID]uint64 {
 	latest := map[chain.ID]api.Webhook{}
 	for _, accepted := range r.Accepted {
-		if m := accepted.Message; m.Sequence > latest[m.PaymentID()].Sequence {
+		if m := accepted.Message; m.Type != api.WebhookRecheck && m.Sequence > latest[m.PaymentID()].Sequence {
 			latest[m.PaymentID()] = m
 		}
 	}
