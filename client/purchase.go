@@ -104,6 +104,8 @@ var (
 type DeclinedError struct {
 	// Receipt is final.
 	Receipt Receipt
+	// isNews says that the decline came during the call that reports it.
+	isNews bool
 }
 
 func (e *DeclinedError) Error() string {

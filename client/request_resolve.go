@@ -12,6 +12,7 @@ import (
 // ResolveAttempt says what the failure of one attempt, as [Client.Track] or [Client.Await] gave it, means for its request.
 // Its results are those of [Client.PayRequest], so a receipt is that of another attempt by the same account. If the request is open,
 // and the failure does not rule out the account's other attempts, that is an *[UndecidedError].
+// So is a decline from before the call that gave it, since a later attempt may be on its way. [Client.CancelPayment] settles that.
 //
 // It returns the failure as it is if that leaves the attempt itself open, or if the purchase is no attempt at a request that is paid once.
 func (c *Client) ResolveAttempt(ctx context.Context, attempt Purchase, level chain.Level, failure error) (Receipt, error) {
@@ -26,10 +27,12 @@ func (c *Client) resolve(ctx context.Context, attempt Purchase, level chain.Leve
 	}
 	r := requestResolver{Client: c, request: request, payer: attempt.Payer, level: level}
 	receipt, err := r.after(ctx, failure, seq)
-	if errors.Is(err, errStillOpen) {
-		err = r.whileOpen(failure)
+	if !errors.Is(err, errStillOpen) {
+		return receipt, err
+	} else if decline, ok := errors.AsType[*DeclinedError](failure); ok && !decline.isNews {
+		return Receipt{}, othersMayPay(failure)
 	}
-	return receipt, err
+	return Receipt{}, r.whileOpen(failure)
 }
 
 // hasAttempts reports whether one payer's purchases with different ids may pay the request, so that none of them speaks for it.

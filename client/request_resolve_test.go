@@ -88,6 +88,35 @@ func TestAnOldDeclineDoesNotHideALaterPayment(t *testing.T) {
 	})
 }
 
+func TestAnOldDeclineIsNoAnswerAboutAnOpenRequest(t *testing.T) {
+	forEachSale(t, chaintest.Funds+1, func(t *testing.T, f *fixture, request chain.Request) {
+		first := f.signedAt(request)
+		equal(t, client.SafeToPayAfresh(errorOf(f.Relay(f.ctx, first, chain.Final))), true)
+		staysUndecided := func() {
+			t.Helper()
+			_, own := f.Await(f.ctx, first.Purchase.ID(), chain.Final)
+			for _, err := range []error{errorOf(f.Relay(f.ctx, first, chain.Final)), errorOf(f.ResolveAttempt(f.ctx, first.Purchase, chain.Final, own))} {
+				if _, undecided := errors.AsType[*client.UndecidedError](err); !undecided || client.SafeToPayAfresh(err) {
+					t.Errorf("got %v", err)
+				}
+			}
+		}
+		staysUndecided()
+		f.topUp()
+		must(t, errorOf(f.Relay(f.ctx, f.signedAt(request), chain.Final)))
+		time.Sleep(2 * time.Second)
+		liar := f.alteringAt(f.altering(api.MethodRequest, callingOpen), api.MethodStatus, func(result any) any {
+			result.(map[string]any)["slot"] = chain.SlotAt(time.Now().Add(-5 * time.Second))
+			return result
+		})
+		f.connectTo(f.alteringAt(liar, api.MethodSend, func(result any) any {
+			result.(map[string]any)["acceptance"] = api.Acceptance{LastSlot: chain.SlotAt(time.Now())}
+			return result
+		}))
+		staysUndecided()
+	})
+}
+
 // callingOpen alters the answers about requests, and no others.
 func callingOpen(result any) any {
 	return map[string]any{"state": api.StatePending, "as_of": result.(map[string]any)["as_of"]}

@@ -443,7 +443,8 @@ export class Client {
   /**
    * Says what the failure of one attempt, as `track` or `wait` threw it, means for its request. It ends as `payRequest`
    * does, so a receipt is that of another attempt by the same account. If the request is open, and the failure does not
-   * rule out the account's other attempts, it throws an UndecidedError.
+   * rule out the account's other attempts, it throws an UndecidedError. It also does for a decline from before the call
+   * that gave it, since a later attempt may be on its way. `cancelPayment` settles that.
    *
    * It throws the failure as it is if that leaves the attempt itself open, or if the purchase is no attempt at a request that is paid once.
    */

@@ -201,7 +201,11 @@ export class DeclinedError extends KestrelError {
   override name = "DeclinedError";
   readonly reason: Reason;
 
-  constructor(readonly receipt: ProvenReceipt) {
+  /** `isNews` says that the decline came during the call that reports it. */
+  constructor(
+    readonly receipt: ProvenReceipt,
+    readonly isNews = false,
+  ) {
     super(`${receipt.act ? "act" : "purchase"} ${receipt.id} was declined: ${explainReason(receipt.reason!)}`);
     this.reason = receipt.reason!;
   }

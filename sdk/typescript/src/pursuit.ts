@@ -97,6 +97,7 @@ export class Pursuit {
   #leftLane: number | undefined;
   /** Set while the questions go to a nearer read node than the latest send did. */
   #askingNearby: Link | undefined;
+  readonly #began = performance.now();
   readonly #nearby = new Nearby();
   readonly #hedger: Hedger;
   readonly #denials = new Denials();
@@ -180,9 +181,19 @@ export class Pursuit {
       const verdict = decide({ wanted: level, receipt: step, rival: this.#lostTo(step), looseId });
       if (verdict.answer === "paid") return step;
       if (verdict.why === "rival") throw new SupersededError(step);
-      if (verdict.why) throw new DeclinedError(this.tour.nodes.declines.note(step));
+      if (verdict.why) throw new DeclinedError(this.tour.nodes.declines.note(step), this.#isNews(step));
       level = verdict.await!;
     }
+  }
+
+  /**
+   * Whether a decline came after the call began, by both the chain's clock and the device's: a node may tell an early time.
+   * No lane accepts a purchase that is settled already, so the clocks get some slack if one has, or if a send went unanswered.
+   */
+  #isNews({ time }: ProvenReceipt): boolean {
+    const slack = this.#sent || (this.#lane !== undefined && this.#detours > 0) ? SLOT_MS + CLOCK_ERROR_MS : 0;
+    const now = Math.max(this.tour.nodes.clock.now() ?? 0, Date.now());
+    return time + slack >= now - (performance.now() - this.#began);
   }
 
   /** Whether the receipt is that of a refund which another has overtaken, or before version 5 that of a rival with its id. */

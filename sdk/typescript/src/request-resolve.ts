@@ -40,7 +40,9 @@ export class RequestResolver {
 
   /** Is for a caller that cannot make another attempt. */
   async resolve(attempt: Purchase, no: unknown, seq: number): Promise<RequestReceipt> {
-    return (await this.after(attempt, no, seq)) ?? Promise.reject(this.whileOpen(no));
+    const paid = await this.after(attempt, no, seq);
+    if (paid) return paid;
+    throw no instanceof DeclinedError && !no.isNews ? othersMayPay(no) : this.whileOpen(no);
   }
 
   /** Gives nothing if the request is still open. */

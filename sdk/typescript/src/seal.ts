@@ -119,7 +119,8 @@ const undecided = (id: Hex) => (cause: unknown) => Promise.reject(new UndecidedE
 
 /** Throws a final no once it is sealed, and any other failure at once. An expiry is proven where it is found. */
 export async function sealFailure(tour: Tour, failure: unknown): Promise<never> {
-  if (failure instanceof DeclinedError) throw new DeclinedError(await sealReceipt(tour, failure.receipt));
+  if (failure instanceof DeclinedError)
+    throw new DeclinedError(await sealReceipt(tour, failure.receipt), failure.isNews);
   if (failure instanceof SupersededError) throw new SupersededError(await sealReceipt(tour, failure.by));
   if (failure instanceof LostError) await awaitSeal(tour).catch(undecided(failure.id));
   throw failure;

@@ -142,6 +142,7 @@ test("a wallet is told of the request, and not of one attempt", { timeout: 180_0
       const declined = await tap(phone);
       assert.ok(sdk.safeToPayAfresh(await client.relay(declined).catch((no) => no)));
       await topUp(phone.address);
+      await assert.rejects(client.relay(declined), sdk.UndecidedError); // By now another attempt may be on its way.
       const { id } = await client.relay(await tap(phone));
       for (const signed of [declined, await tap(phone)]) assert.equal((await client.relay(signed)).id, id);
       await assert.rejects(client.relay(await tap(rich)), sdk.RequestPaidError);
