@@ -55,6 +55,7 @@ type tapExtras struct {
 type savedReceipt struct {
 	Receipt api.Receipt         `json:"receipt"`
 	Proof   *chain.ReceiptProof `json:"proof"`
+	Locked  bool                `json:"locked,omitempty"`
 }
 
 func (r tapRecord) encode() ([]byte, error) {
@@ -64,7 +65,7 @@ func (r tapRecord) encode() ([]byte, error) {
 	}
 	extras := tapExtras{Earlier: r.taps[1:]}
 	if r.shown != nil {
-		extras.Shown = &savedReceipt{r.shown.Receipt, r.shown.Proof}
+		extras.Shown = &savedReceipt{r.shown.Receipt, r.shown.Proof, r.shown.Level >= chain.Locked}
 	}
 	return json.Marshal(struct {
 		savedTap
@@ -84,6 +85,9 @@ func decodeTapRecord(id chain.ID, text []byte) (tapRecord, error) {
 	r := tapRecord{taps: append([]CardTap{latest}, extras.Earlier...)}
 	if extras.Shown != nil {
 		r.shown = &Receipt{Receipt: extras.Shown.Receipt, Level: chain.Provisional, Proof: extras.Shown.Proof}
+		if extras.Shown.Locked {
+			r.shown.Level = chain.Locked
+		}
 	}
 	if slices.ContainsFunc(r.taps, func(tap CardTap) bool { return tap.Purchase.ID() != id }) {
 		return tapRecord{}, ErrAltered
@@ -187,13 +191,12 @@ func (m *tapMachine) isRevokedBy(news tapNews) bool {
 	return news.step.Level >= chain.Locked && partialBlockOf(&news.step.Receipt) != partialBlockOf(m.shown)
 }
 
-// show reports whether a receipt that is not final is news. If the store fails, the shop waits for the lock.
+// show reports whether a receipt that is not final is news. If the store fails, the shop waits for the final one.
 func (m *tapMachine) show(receipt Receipt) bool {
-	if m.shown == nil {
-		if m.save(tapRecord{m.taps, &receipt}) != nil && receipt.Level < chain.Locked {
-			return false
-		}
-	} else if partialBlockOf(&receipt) != partialBlockOf(m.shown) || receipt.Level < m.shown.Level || receipt.Level <= m.level && m.doubt == noDoubt {
+	if m.shown != nil && (partialBlockOf(&receipt) != partialBlockOf(m.shown) || receipt.Level < m.shown.Level || receipt.Level <= m.level && m.doubt == noDoubt) {
+		return false
+	}
+	if (m.shown == nil || receipt.Level > m.shown.Level) && m.save(tapRecord{m.taps, &receipt}) != nil {
 		return false
 	}
 	m.shown, m.level, m.doubt = &receipt, receipt.Level, noDoubt

@@ -9,7 +9,7 @@
 **Cause.** A saved tap did not say what the shop had been shown.
 
 **Fix.** A till is now one state machine for each purchase, which saves a receipt before it shows it. A decline, an expiry, a refusal or a lock in another partial block then brings the revocation first.
-If the store fails, the shop is not shown the provisional receipt, and waits for the lock.
+If the store fails, the shop is not shown the receipt, and waits for the final one.
 
 | option | verdict |
 |---|---|

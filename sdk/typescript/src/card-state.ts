@@ -74,7 +74,7 @@ export class TapMachine {
     if (saved === undefined) return;
     const { earlier = [], shown, ...latest } = JSON.parse(saved);
     this.taps = [latest, ...earlier];
-    this.#shown = shown && { ...shown.receipt, level: "provisional", proof: shown.proof };
+    this.#shown = shown && { ...shown.receipt, level: shown.locked ? "locked" : "provisional", proof: shown.proof };
     for (const tap of this.taps) {
       tapSigner(tap);
       if (purchaseId(tap.purchase) !== id) throw new AlteredError(id);
@@ -132,20 +132,21 @@ export class TapMachine {
 
   async #save(taps: CardTap[], shown?: ProvenReceipt): Promise<void> {
     const [latest, ...earlier] = taps;
-    const { level: _level, proof, ...receipt } = shown ?? {};
-    const extras = { ...(earlier.length > 0 && { earlier }), ...(shown && { shown: { receipt, proof } }) };
+    const { level, proof, ...receipt } = shown ?? {};
+    const locked = level === "locked" || undefined;
+    const extras = { ...(earlier.length > 0 && { earlier }), ...(shown && { shown: { receipt, proof, locked } }) };
     await this.store.set(this.id, JSON.stringify({ ...latest, ...extras }));
     [this.taps, this.#shown] = [taps, shown];
   }
 
-  /** Reports whether a receipt that is not final is news. If the store fails, the shop waits for the lock. */
+  /** Reports whether a receipt that is not final is news. If the store fails, the shop waits for the final one. */
   async #show(receipt: ProvenReceipt): Promise<boolean> {
     const shown = this.#shown;
-    if (!shown) {
-      if (!(await succeeds(() => this.#save(this.taps, receipt))) && !isLocked(receipt.level)) return false;
-    } else if (partialBlockOf(receipt) !== partialBlockOf(shown) || rank(receipt.level) < rank(shown.level)) {
-      return false;
-    } else if (receipt.level === this.level && this.#doubt === NO_DOUBT) return false;
+    if (shown) {
+      if (partialBlockOf(receipt) !== partialBlockOf(shown) || rank(receipt.level) < rank(shown.level)) return false;
+      if (receipt.level === this.level && this.#doubt === NO_DOUBT) return false;
+    }
+    if (receipt.level !== shown?.level && !(await succeeds(() => this.#save(this.taps, receipt)))) return false;
     [this.#shown, this.level, this.#doubt] = [receipt, receipt.level, NO_DOUBT];
     return true;
   }

@@ -20,7 +20,7 @@ final class TapMachine {
   private final TapStore store;
   /** The latest first, since the cards of one account can all sign the same. Only a last one that is left can be denied or declined. */
   private List<Tap> taps = Collections.emptyList();
-  /** A receipt that the shop may have seen, and that is not final, with its proof. */
+  /** A receipt that the shop may have seen, and that is not final, with its proof and whether it is locked. */
   private Json shown;
   /** That at which the shop has last heard of it, since the till was opened. */
   private Level level;
@@ -43,6 +43,7 @@ final class TapMachine {
     if (saved.get("shown").exists()) {
       machine.shown = saved.get("shown");
       partialBlockOf(machine.shown); // It must have one.
+      machine.shownLevel(); // And that must be readable.
     }
     return machine;
   }
@@ -111,7 +112,11 @@ final class TapMachine {
   private boolean isRevokedBy(TapEvent news) {
     if (shown == null) return false;
     if (news.kind == Kind.PAID) return news.level != Level.PROVISIONAL && !isOfShown(news);
-    return news.isSettled() || level != Level.LOCKED && (news.denial || news.kind == Kind.REVOKED && isOfShown(news));
+    return news.isSettled() || shownLevel() != Level.LOCKED && (news.denial || news.kind == Kind.REVOKED && isOfShown(news));
+  }
+
+  private Level shownLevel() {
+    return shown.get("locked").flag() ? Level.LOCKED : Level.PROVISIONAL;
   }
 
   private boolean isOfShown(TapEvent news) {
@@ -124,14 +129,13 @@ final class TapMachine {
     return Bytes.hex(headers.get(0).get("hash").hash());
   }
 
-  /** Reports whether a receipt that is not final is news. If the store fails, the shop waits for the lock. */
+  /** Reports whether a receipt that is not final is news. If the store fails, the shop waits for the final one. */
   private boolean show(TapEvent paid) {
-    if (shown == null) {
-      if (!trySave(taps, paid.proven) && paid.level == Level.PROVISIONAL) return false;
-    } else if (!isOfShown(paid) || level != null && paid.level.below(level) || paid.level == level && doubt == Doubt.NONE) {
-      return false;
+    if (shown != null && (!isOfShown(paid) || paid.level.below(shownLevel()) || paid.level == level && doubt == Doubt.NONE)) return false;
+    if (shown == null || paid.level != shownLevel()) {
+      Json toShow = Json.object("receipt", paid.proven.get("receipt"), "proof", paid.proven.get("proof"), "locked", paid.level == Level.LOCKED);
+      if (!trySave(taps, toShow)) return false;
     }
-    shown = paid.proven;
     level = paid.level;
     doubt = Doubt.NONE;
     return true;
