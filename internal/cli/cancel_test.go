@@ -3,8 +3,10 @@ package cli
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"kestrel/chain"
+	"kestrel/client"
 	"kestrel/internal/lab/rpctest"
 	"kestrel/internal/state/keyfile"
 )
@@ -58,6 +60,20 @@ func TestTheReceiptOfAnAttemptThatCameSecondIsNoNo(t *testing.T) {
 		second, _ := request.Attempt(chain.Attempt{Payer: w.Address(0), Retry: 1})
 		w.BetweenSteps(func() { w.Proposer.Finalize(second) })
 		w.expect("receipt --json "+w.ID(second).String(), exitUndecided, `"outcome":"undecided","reason":"already_paid"`)
+	})
+}
+
+func TestASavedAttemptSpeaksOfItsRequest(t *testing.T) {
+	inLatestProtocol(t, func(t *testing.T, w *wallet) {
+		uri := w.newRequest("--amount 1 --lifetime 1h")
+		link, _ := chain.ParseRequest(uri)
+		attempt, err := link.Attempt(chain.Attempt{Payer: w.Address(0), Retry: 1, Fence: chain.NoFence, Expiry: link.Since + 10})
+		succeed(t, err)
+		succeed(t, savePurchase(w.key+".saved", client.Purchase{ChainID: link.ChainID, Purchase: attempt}))
+		time.Sleep(25 * time.Second)
+		w.expect("pay --key KEY --purchase KEY.saved", exitUndecided, "")
+		w.expectAt(uri, "pay --key KEY", 0, "final")
+		w.expect("pay --key KEY --purchase KEY.saved", 0, "has already paid")
 	})
 }
 

@@ -184,7 +184,10 @@ func (p *payCommand) payOrder(ctx context.Context, c *client.Client, key client.
 	view.attempt(purchase)
 	for step, err := range c.TrackTo(ctx, key, purchase, chain.Level(p.Wait)) {
 		if err != nil {
-			return client.Receipt{}, err
+			if receipt, err = c.ResolveAttempt(ctx, purchase, chain.Level(p.Wait), err); err == nil { // A library may have saved an attempt at a request.
+				view.paidEarlier(&receipt)
+			}
+			return receipt, err
 		}
 		view.step(step)
 		receipt = step.Receipt
