@@ -1,6 +1,7 @@
 package slicefeed_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"maps"
@@ -14,6 +15,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/access"
+	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/lab/omit"
 	"kestrel/internal/lab/rpctest"
@@ -446,5 +448,20 @@ func TestAParentRefusesAnotherChainAndOneChildTooMany(t *testing.T) {
 		last.Conn.Close()
 		time.Sleep(time.Second)
 		f.follow(f.homeOf(keeper))
+	})
+}
+
+// The row is part of what version 5's header commits to.
+func TestKnownIssueTheStartOfAnEmptyHomeShowsANeighboursKeeper(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := start(t, 5, nil)
+		conn := must(slicefeed.Dial(f.Context(), f.DialContext, f.node.URL, socket.Credentials{}, slicefeed.Request{Chain: f.Genesis.Network.ID, Slices: f.homeOf(stranger)}))
+		defer conn.Close()
+		for neighbour := f.Address(keeper); ; {
+			if start, ok := must(conn.Next()).(*slicefeed.Start); ok {
+				knownissue.Expect(t, "the start of a feed names the keeper of another home", bytes.Contains(start.Roster, neighbour[:]))
+				return
+			}
+		}
 	})
 }
