@@ -80,11 +80,14 @@ func (c *call) askParent(up upwardCall) *api.Error {
 	})
 }
 
-// awaitParent gives up when the client has gone, or the node has an answer of its own.
+// awaitParent gives up when the node has an answer of its own, or a send's client has gone.
+// A question keeps its caller's place even then: the parent is not told, and holds it until its timeout.
 func (c *call) awaitParent(ctx context.Context, up *upwardCall) (any, *api.Error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer context.AfterFunc(c.present, cancel)()
+	if _, isSend := up.params.(*api.SendParams); isSend {
+		defer context.AfterFunc(c.present, cancel)()
+	}
 	if up.own != nil {
 		ctx, cancel = wait.WithCondition(ctx, ownAnswerPoll, func() bool {
 			if !c.server.running.join() { // The replica may be closed.

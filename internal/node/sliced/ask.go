@@ -17,17 +17,40 @@ const answerPatience = 2500 * time.Millisecond
 // Ask implements rpc.Parents.
 func (n *node) Ask(ctx context.Context, params any, wait time.Duration) (any, *api.Error) {
 	_, isSend := params.(*api.SendParams)
+	var shown *api.Payment // An earlier parent's receipt says more than a later one's `unknown`.
 	return askInTurn(ctx, n, inquiry[any]{
-		isSend: isSend, wait: wait, ask: func(ctx context.Context, q *question) (any, error) { return q.ask(ctx, params) },
-		isWeak: func(answer any, q *question) bool { return q.othersKeepUp && isStale(answer) },
+		isSend: isSend, wait: wait,
+		ask: func(ctx context.Context, q *question) (any, error) {
+			answer, err := q.ask(ctx, params)
+			switch payment, ok := answer.(*api.Payment); {
+			case !ok || err != nil:
+			case payment.Receipt != nil:
+				shown = payment
+			case payment.State == api.StateUnknown && shown != nil:
+				return shown, nil
+			}
+			return answer, err
+		},
+		isWeak: func(answer any, q *question) bool { return q.othersKeepUp && isStale(answer, awaited(params)) },
 	})
 }
 
+// awaited returns the level that a question waits for, or zero.
+func awaited(params any) chain.Level {
+	switch p := params.(type) {
+	case *api.PaymentParams:
+		return p.Wait
+	case *api.RequestParams:
+		return p.Wait
+	}
+	return 0
+}
+
 // isStale reports whether a parent that keeps up might have said more.
-func isStale(answer any) bool {
+func isStale(answer any, awaited chain.Level) bool {
 	switch a := answer.(type) {
 	case *api.Payment:
-		return a.State == api.StateUnknown
+		return a.State == api.StateUnknown || a.AsOf.Stale && a.Receipt != nil && !a.Revoked && a.State.Level() < awaited
 	case *api.Balance:
 		return a.AsOf.Stale
 	case *api.Balances:
@@ -73,12 +96,13 @@ func askInTurn[Answer any](ctx context.Context, n *node, i inquiry[Answer]) (non
 	var weak *Answer
 	for parents, until := n.inTurn(), time.Now().Add(i.wait); len(parents) > 0; parents = parents[1:] {
 		p, q := parents[0], n.newQuestion()
-		q.hasOthers = !i.isSend && slices.ContainsFunc(parents[1:], func(other *parent) bool { return !other.isSilent() })
-		q.othersKeepUp = !i.isSend && slices.ContainsFunc(parents[1:], (*parent).keepsUp)
+		q.lastResort = !slices.ContainsFunc(parents[1:], (*parent).mayAnswer)
+		q.hasOthers = !i.isSend && !q.lastResort
+		q.othersKeepUp = !i.isSend && slices.ContainsFunc(parents[1:], func(other *parent) bool { return other.mayAnswer() && other.keepsUp() })
 		if i.wait > 0 {
 			q.wait = max(time.Until(until), time.Millisecond)
 		}
-		answer, err := askOne(ctx, n, p, q, i.ask)
+		answer, err := askOne(ctx, p, q, i.ask)
 		if err == nil && !i.isWeak(answer, q) {
 			return answer, nil
 		} else if err == nil {
@@ -102,24 +126,28 @@ func askInTurn[Answer any](ctx context.Context, n *node, i inquiry[Answer]) (non
 func (n *node) inTurn() []*parent {
 	parents, ranks := slices.DeleteFunc(slices.Clone(n.parents), (*parent).isShunned), map[*parent]int{}
 	for _, p := range parents {
-		ranks[p] = p.rank(n.outlook.Load().Upstream)
+		ranks[p] = p.rank(n.outlook.Load().Upstream, parents)
 	}
 	slices.SortStableFunc(parents, func(a, b *parent) int { return ranks[a] - ranks[b] })
 	return parents
 }
 
 func (n *node) newQuestion() *question {
-	return &question{chain: n.chain, current: func() bool { return !n.Health().Stale }, private: n.dialling.Token != ""}
+	return &question{chain: n.chain, current: func() bool { return !n.Health().Stale }, private: n.dialling.Token != "", lastResort: true}
 }
 
-func askOne[Answer any](ctx context.Context, n *node, p *parent, q *question, ask func(context.Context, *question) (Answer, error)) (none Answer, _ error) {
+func askOne[Answer any](ctx context.Context, p *parent, q *question, ask func(context.Context, *question) (Answer, error)) (none Answer, _ error) {
 	ctx, cancel := wait.WithCondition(ctx, silentAfter, p.isSilent)
 	defer cancel()
 	if q.hasOthers {
 		ctx, cancel = context.WithTimeout(ctx, q.wait+answerPatience)
 		defer cancel()
 	}
-	l, refusal := p.connection(ctx, n.dialling)
+	hops, refusal := p.hopsFor(ctx)
+	if refusal != nil {
+		return none, refusal
+	}
+	l, refusal := p.connection(ctx, hops, q.lastResort)
 	if refusal != nil {
 		return none, refusal
 	}

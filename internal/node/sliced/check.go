@@ -50,6 +50,8 @@ type question struct {
 	wait time.Duration
 	// hasOthers says that another parent can be asked, and othersKeepUp that this one need not wait while it is stale.
 	hasOthers, othersKeepUp bool
+	// lastResort says that no other parent could take the call, even if this one has not been sent it.
+	lastResort bool
 	// shownFinal is the seq that the node called final when it was asked. It may have that from a quicker parent than this one.
 	shownFinal uint64
 }

@@ -113,23 +113,32 @@ func (n *node) takeFeed(ctx context.Context, p *parent) error {
 			}
 			return err
 		}
-		p.heard.Note()
 		n.received.Add(float64(conn.Received() - counted))
-		_, isHub := message.(slicefeed.Hub)
-		f.ofHub = f.ofHub || isHub
+		switch message.(type) {
+		case slicefeed.Hub: // It says so before it has judged the request.
+			f.ofHub = true
+		case *slicefeed.Status, slicefeed.Partial:
+			p.fed.Note()
+			p.heard.Note()
+		default:
+			p.heard.Note()
+		}
 		p.full.Store(!f.ofHub)
 		err = judge(f.take(ctx, message))
 	}
 	return err
 }
 
-// ping closes the connection when the context ends, or the parent has fallen silent. It also shows the parent what has halted the node.
+// ping closes the connection when the context ends, or the parent has fallen silent. It also shows the parent what has halted the node, and has a failed dial repeated.
 func (f *feed) ping(ctx context.Context, conn *slicefeed.Conn) {
 	defer conn.Close()
 	for began, told := time.Now(), false; time.Since(began) < deadAfter || f.parent.heard.Within(deadAfter) || conn.Arriving(deadAfter); {
 		if !told && f.halted() {
 			told = true
 			conn.TellFork(fork.Announce(f.chain.Chain))
+		}
+		if !f.parent.isUnfed() {
+			f.parent.retry()
 		}
 		if conn.Ping(f.now()); !wait.For(ctx, pingInterval) {
 			return
@@ -216,7 +225,7 @@ func (f *feed) hear(s *slicefeed.Status) error {
 		}
 		f.proven = s.Head
 	}
-	if s.Age < laggingAge {
+	if f.parent.distance.hear(f.now(), s); s.Age < laggingAge {
 		f.parent.keptUp.Note()
 	}
 	f.freshness.Heard(f.now(), f.link, tree.Status{Clock: s.Clock, Echo: s.Echo, Age: s.Age, Head: s.Head, Lane: s.Lane})

@@ -108,7 +108,7 @@ func (n *running) offered(message any) error {
 	if err != nil {
 		n.Fatal(err)
 	}
-	node := newNode(&n.config, disk, held, prometheus.NewRegistry())
+	node := newNode(n.Context(), &n.config, disk, held, prometheus.NewRegistry())
 	defer node.parents[0].hangUp()
 	return judge((&feed{node: node, parent: node.parents[0]}).take(n.Context(), message))
 }

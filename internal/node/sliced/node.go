@@ -64,7 +64,7 @@ type outlook struct {
 	head *chain.Header
 }
 
-func newNode(config *Config, disk *store.Store, writer *replica.SlicedWriter, metrics *prometheus.Registry) *node {
+func newNode(running context.Context, config *Config, disk *store.Store, writer *replica.SlicedWriter, metrics *prometheus.Registry) *node {
 	register := promauto.With(metrics)
 	counter := func(name, help string) prometheus.Counter {
 		return register.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
@@ -78,12 +78,12 @@ func newNode(config *Config, disk *store.Store, writer *replica.SlicedWriter, me
 	}
 	n.keyrings = keyrings{node: n, lookUps: make(limit.Semaphore, mostLookUps), held: map[chain.Address]*keyring{}}
 	for _, url := range config.Parents {
-		n.parents = append(n.parents, &parent{url: url, dialling: make(chan struct{}, 1)})
+		n.parents = append(n.parents, &parent{dialler: dialler{running: running, url: url, config: n.dialling}})
 	}
 	// The alert on a node that is cut off goes by the second name.
 	for _, name := range []string{"kestrel_sliced_parents", "kestrel_relay_links"} {
 		register.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: "Parents whose feed is alive."}, func() float64 {
-			return float64(len(slices.DeleteFunc(slices.Clone(n.parents), (*parent).isSilent)))
+			return float64(len(slices.DeleteFunc(slices.Clone(n.parents), (*parent).isUnfed)))
 		})
 	}
 	n.freshness = tree.NewFixed(n.progress())
@@ -168,10 +168,10 @@ func (n *node) Submit(_ *chain.Payment, reply func(api.Acceptance, *api.Error)) 
 // Evidence implements rpc.Node. A sliced node sees no sub-blocks or rival votes.
 func (n *node) Evidence() []api.Evidence { return nil }
 
-// explain returns, for a line in the log, why each parent that is silent was lost.
+// explain returns, for a line in the log, why each parent that does not feed the node was lost.
 func (n *node) explain() (attributes []any) {
 	for _, p := range n.parents {
-		if trouble := p.trouble.Load(); trouble != nil && p.isSilent() {
+		if trouble := p.trouble.Load(); trouble != nil && p.isUnfed() {
 			attributes = append(attributes, p.url, *trouble)
 		}
 	}

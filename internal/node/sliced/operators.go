@@ -32,7 +32,7 @@ func (f *feed) checkSuccessions(ctx context.Context) {
 			continue
 		}
 		asking, cancel := context.WithTimeout(ctx, deadAfter)
-		proven, _ := askOne(asking, f.node, f.parent, f.newQuestion(), func(ctx context.Context, q *question) (bool, error) { // It is tried again.
+		proven, _ := askOne(asking, f.parent, f.newQuestion(), func(ctx context.Context, q *question) (bool, error) { // It is tried again.
 			return q.executed(ctx, acts, &seen)
 		})
 		if cancel(); proven {

@@ -2,12 +2,11 @@ package sliced
 
 import (
 	"context"
-	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"kestrel/api"
-	"kestrel/client"
 	"kestrel/internal/limit"
 	"kestrel/internal/node/slicefeed"
 	"kestrel/internal/protocol/tree"
@@ -20,18 +19,18 @@ const (
 	liarRest, failedRest = 10 * time.Second, 10 * time.Second
 	// laggingAge is the age from which a parent counts as cut off from the chain.
 	laggingAge = time.Second
-	// A connection for questions is probed when it has brought nothing for probeAfter, or for keepAlive while no call is open. One that leaves that unanswered for muteAfter has failed.
-	probeAfter, keepAlive, muteAfter = 250 * time.Millisecond, 10 * time.Second, time.Second
-	dialPatience                     = 2 * time.Second
+	// detour is how much further from the chain than another parent a full one may be, and still be asked first.
+	detour = 100 * time.Millisecond
 )
 
 // A parent outlasts its connections.
 type parent struct {
-	url string
-	// heard is when its feed last said anything, and keptUp when that last called it current.
-	heard, keptUp limit.LastSeen
-	// lied is when it was last caught, and failed when it last left a question unanswered.
-	lied, failed limit.LastSeen
+	dialler
+	// heard is when its feed last said anything. fed leaves out what may come before a refusal, and keptUp is when it last called itself current.
+	heard, fed, keptUp limit.LastSeen
+	// lied is when it was last caught.
+	lied     limit.LastSeen
+	distance distance
 	// lacksAfter is the node's lock when it last offered to skip what follows. Only its feed uses gap.
 	lacksAfter atomic.Uint64
 	gap        gap
@@ -39,21 +38,21 @@ type parent struct {
 	full atomic.Bool
 	// trouble says why its feed last ended.
 	trouble atomic.Pointer[string]
-
-	// links are by the number of hops that they state.
-	links    [slicefeed.MostHops + 1]atomic.Pointer[link]
-	dialling chan struct{}
-	// unreached is when a dial last failed.
-	unreached limit.LastSeen
 }
 
 func (p *parent) isShunned() bool { return p.lied.Within(liarRest) }
 func (p *parent) isSilent() bool  { return !p.heard.Within(silentAfter) }
+func (p *parent) isUnfed() bool   { return !p.fed.Within(silentAfter) }
 func (p *parent) keepsUp() bool   { return p.keptUp.Within(silentAfter) }
 
-// rank is lowest for the parent to ask first. A full node comes before a hub, which may have this node as its own parent.
-func (p *parent) rank(witness string) (rank int) {
-	for _, drawback := range []bool{p.isSilent(), p.failed.Within(failedRest), !p.keepsUp(), !p.full.Load(), p.url != witness} {
+// mayAnswer reports whether a call can be left to it.
+func (p *parent) mayAnswer() bool { return !p.isSilent() && p.unreached.Load() == nil }
+
+// rank is lowest for the parent to ask first. A full node comes before a hub, which may have this node as its own parent, unless it is far.
+func (p *parent) rank(witness string, all []*parent) (rank int) {
+	failing := p.failed.Within(failedRest) || p.unreached.Load() != nil
+	far := slices.ContainsFunc(all, func(other *parent) bool { return other.keepsUp() && p.distance.exceeds(&other.distance, detour) })
+	for _, drawback := range []bool{p.isSilent(), failing, !p.keepsUp(), !p.full.Load() || far, p.url != witness} {
 		if rank *= 2; drawback {
 			rank++
 		}
@@ -69,97 +68,26 @@ func (p *parent) hopsFor(ctx context.Context) (int, *api.Error) {
 	return slicefeed.NextHop(ctx)
 }
 
-// connection returns the one on which the parent is asked. It is opened at the first question, since most nodes seldom have any.
-func (p *parent) connection(ctx context.Context, config client.Config) (*link, *api.Error) {
-	hops, refusal := p.hopsFor(ctx)
-	if refusal != nil {
-		return nil, refusal
-	}
-	open := func() *link {
-		if l := p.links[hops].Load(); l != nil && l.conn.Err() == nil {
-			return l
-		}
-		return nil
-	}
-	if l := open(); l != nil {
-		return l, nil
-	}
-	unreachable := api.Refusef(api.CodeCutOff, "this node cannot reach its parent")
-	select {
-	case p.dialling <- struct{}{}:
-		defer func() { <-p.dialling }()
-	case <-ctx.Done():
-		return nil, unreachable
-	}
-	if l := open(); l != nil {
-		return l, nil
-	} else if p.unreached.Within(firstPause) { // Those who have waited for that dial need not each repeat it.
-		return nil, unreachable
-	}
-	dialling, cancel := context.WithTimeout(ctx, dialPatience)
-	defer cancel()
-	conn, err := client.DialWith(dialling, slicefeed.StatingHops(p.url, hops), config)
-	if err != nil {
-		if ctx.Err() == nil {
-			p.unreached.Note()
-			p.failed.Note()
-		}
-		return nil, unreachable
-	}
-	l := &link{conn: conn}
-	l.answered.Note()
-	p.links[hops].Store(l)
-	go l.watch(&p.failed)
-	return l, nil
+// A distance is the round trip to a parent plus the age of its word. That includes a hub's own way to the chain,
+// so a hub that is fed through this node never seems the nearer. Only the parent's feed calls hear.
+type distance struct {
+	// measured is zero, or the lesser of two measurements in a row, since an echo may have waited behind a partial block.
+	measured atomic.Int64
+	last     time.Duration
+	// ages are those of the latest statuses. The least is that of one which came with news.
+	ages [4]time.Duration
 }
 
-// hangUp closes those connections, which may be as dead as the feed's.
-func (p *parent) hangUp() {
-	for i := range p.links {
-		if l := p.links[i].Swap(nil); l != nil {
-			l.conn.Close()
-		}
+func (d *distance) hear(now time.Duration, s *slicefeed.Status) {
+	copy(d.ages[1:], d.ages[:])
+	if d.ages[0] = min(s.Age, tree.MaxAge); s.Echo > 0 && s.Echo <= now {
+		latest := max(now-s.Echo+slices.Min(d.ages[:]), 1)
+		d.measured.Store(int64(min(latest, d.last)))
+		d.last = latest
 	}
 }
 
-// A link is a connection for questions. A firewall or a balancer can lose it while the feed lives, so it is judged by itself.
-type link struct {
-	conn     *client.Conn
-	open     atomic.Int64
-	answered limit.LastSeen
-}
-
-func (l *link) call(ctx context.Context, method string, params, result any) error {
-	l.open.Add(1)
-	defer l.open.Add(-1)
-	err := l.conn.Call(ctx, method, params, result)
-	if _, refused := errors.AsType[*api.Error](err); refused || err == nil {
-		l.answered.Note()
-	}
-	return err
-}
-
-// watch probes the link, and closes it once it is dead.
-func (l *link) watch(failed *limit.LastSeen) {
-	var probed time.Time // zero unless a probe is out, and nothing has come since
-	for tick := time.Tick(probeAfter); ; {
-		select {
-		case <-l.conn.Done():
-			return
-		case <-tick:
-		}
-		if !probed.IsZero() && l.answered.Within(time.Since(probed)+1) {
-			probed = time.Time{}
-		}
-		switch {
-		case probed.IsZero() && !l.answered.Within(probeAfter) && (l.open.Load() > 0 || !l.answered.Within(keepAlive)):
-			probed = time.Now()
-			l.conn.Go(api.MethodStatus, nil, func([]byte, error) { l.answered.Note() })
-		case probed.IsZero():
-		case time.Since(probed) >= deadAfter:
-			l.conn.Close()
-		case time.Since(probed) >= muteAfter:
-			failed.Note()
-		}
-	}
+func (d *distance) exceeds(other *distance, by time.Duration) bool {
+	theirs := other.measured.Load()
+	return theirs > 0 && d.measured.Load() > theirs+int64(by)
 }

@@ -165,6 +165,27 @@ func TestOneCallersWaitsKeepNoSendOutOfAHub(t *testing.T) {
 	})
 }
 
+func TestACallerThatHangsUpGetsNoMoreOfAHubsRoom(t *testing.T) {
+	test(t, func(f *fixture) {
+		hub := f.start(nil, keeper).current()
+		time.Sleep(5 * time.Second)
+		n := f.start(func(c *Config) { c.Parents = []string{hub.URL} }, keeper).current()
+		unsent := api.PaymentParams{ID: f.ID(f.purchase(shopper, stranger)), Wait: chain.Final, TimeoutMS: 30_000}
+		for range 2 {
+			conn := must(client.DialWith(f.Context(), n.URL, client.Config{DialContext: f.DialContext}))
+			for range 2000 {
+				conn.Go(api.MethodPayment, unsent, func([]byte, error) {})
+			}
+			time.Sleep(100 * time.Millisecond)
+			conn.Close()
+			time.Sleep(100 * time.Millisecond)
+		}
+		if refused := f.metric(hub.URL, `kestrel_rpc_errors_total{reason="overloaded"`); refused > 0 {
+			f.Fatalf("the hub had no room for %v waits", refused)
+		}
+	})
+}
+
 func TestOneCallerCannotUseUpTheNodesRateAtItsParent(t *testing.T) {
 	test(t, func(f *fixture) {
 		limits := rpc.Limits{SourceRate: 5000}

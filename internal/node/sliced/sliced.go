@@ -63,10 +63,10 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	shell := daemon.NewShell(config.Settings, disk, held.Chain)
-	n := newNode(&config, disk, held, shell.Metrics)
+	group, ctx := errgroup.WithContext(ctx)
+	n := newNode(ctx, &config, disk, held, shell.Metrics)
 	config.Log.Info("sliced node started", "build", version.Current().String(), "listen", config.Listener.Addr().String(), "slices", len(config.Slices), "seq", held.Head().Header.Seq)
 
-	group, ctx := errgroup.WithContext(ctx)
 	for _, p := range n.parents {
 		group.Go(func() error { n.follow(ctx, p); return nil })
 	}
