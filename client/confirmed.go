@@ -79,6 +79,16 @@ func (a *agreement) isAlone() bool {
 	return len(slices.Compact(able)) == 1
 }
 
+// allGave reports whether an answer is the latest of each node that has not refused the caller. The map is by their names.
+func (a *agreement) allGave(answer string, latest map[string]string) bool {
+	for node, witness := range a.witnesses {
+		if its, gave := latest[a.client.nodes.name(node)]; witness != noWitness && (!gave || its != answer) {
+			return false
+		}
+	}
+	return true
+}
+
 func (c *Client) newAgreement() *agreement {
 	a, first := &agreement{client: c, witnesses: c.NodeNames()}, c.nodes.tour().Node
 	for turn := range c.nodes.links {
@@ -88,9 +98,10 @@ func (c *Client) newAgreement() *agreement {
 }
 
 // reach returns nil as soon as the latest answer is also another witness's, or is that of the client's only one.
+// The sliced nodes that make up such a one must all give it.
 func (a *agreement) reach(ctx context.Context, ask func(*link) (answer string, _ error)) error {
 	const laps = 3
-	saidBy, failure := map[string]string{}, errors.New("they differ")
+	saidBy, latest, failure := map[string]string{}, map[string]string{}, errors.New("they differ")
 	for _, node := range slices.Repeat(a.order, laps) {
 		var answer string
 		l, err := a.client.nodes.link(ctx, node)
@@ -109,7 +120,8 @@ func (a *agreement) reach(ctx context.Context, ask func(*link) (answer string, _
 		if a.witnesses[node] = a.client.nodes.name(node); l.status.Role == api.RoleSliced {
 			a.witnesses[node] = slicedWitness
 		}
-		if other, said := saidBy[answer]; a.isAlone() || said && other != a.witnesses[node] {
+		latest[a.client.nodes.name(node)] = answer
+		if other, said := saidBy[answer]; a.isAlone() && a.allGave(answer, latest) || said && other != a.witnesses[node] {
 			return nil
 		}
 		saidBy[answer] = a.witnesses[node]

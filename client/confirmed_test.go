@@ -549,6 +549,10 @@ func TestOnlyIndependentNodesAreTwoWitnessesToADryRun(t *testing.T) {
 				return result
 			})
 		}
+		honestSliced := f.altering(api.MethodStatus, func(result any) any {
+			result.(map[string]any)["role"] = api.RoleSliced
+			return result
+		})
 		refusing := f.altering(api.MethodRecords, func(any) any { return api.Errorf(api.CodeUnauthorized, "") })
 		payout.DryRun = true
 		for name, c := range map[string]struct {
@@ -558,6 +562,7 @@ func TestOnlyIndependentNodesAreTwoWitnessesToADryRun(t *testing.T) {
 			"two full nodes":              {[]string{hiding(api.RoleReader), hiding(api.RoleReader)}, client.RowUnpaid},
 			"two sliced ones":             {[]string{hiding(api.RoleSliced), hiding(api.RoleSliced)}, client.RowUndecided},
 			"those and an honest one":     {[]string{hiding(api.RoleSliced), hiding(api.RoleSliced), f.Nodes[0].URL}, ""},
+			"sliced ones that differ":     {[]string{hiding(api.RoleSliced), honestSliced, hiding(api.RoleSliced)}, ""},
 			"one beside one that refuses": {[]string{hiding(api.RoleReader), refusing}, client.RowUndecided},
 		} {
 			f.connectTo(c.nodes...)

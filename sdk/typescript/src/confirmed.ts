@@ -40,8 +40,11 @@ export class Agreement {
     return new Set(this.#witnesses.filter(Boolean)).size === 1;
   }
 
+  /** The sliced nodes that make up a client's only witness must all give the answer. */
   async reach(ask: (node: number) => Promise<Said>, textOf: (answer: Found) => string): Promise<Found> {
-    const saidBy = new Map<string, Set<string>>();
+    const [saidBy, latest] = [new Map<string, Set<string>>(), new Map<string, string>()];
+    const allGave = (text: string) =>
+      this.names.every((name, node) => !this.#witnesses[node] || latest.get(name) === text);
     let cause: unknown = "they differ";
     for (const node of Array<number[]>(LAPS).fill(this.#order).flat()) {
       try {
@@ -49,7 +52,8 @@ export class Agreement {
         const text = textOf(answer);
         const witness = (this.#witnesses[node] = answer.sliced ? "sliced" : this.names[node]!);
         const witnesses = (saidBy.get(text) ?? new Set<string>()).add(witness);
-        if (witnesses.size > 1 || this.isAlone) return answer;
+        latest.set(this.names[node]!, text);
+        if (witnesses.size > 1 || (this.isAlone && allGave(text))) return answer;
         saidBy.set(text, witnesses);
       } catch (failure) {
         cause = failure;

@@ -109,6 +109,7 @@ test("sliced nodes are one witness, and a node that refuses the caller is none",
   const sliced = { ...unbegun, sliced: true };
   await assert.rejects(poll(sliced, sliced, paidInFull), /two nodes/);
   assert.deepEqual(await poll(sliced, sliced), unbegun);
+  await assert.rejects(poll({ ...paidInFull, sliced: true }, sliced), /two nodes/);
   assert.deepEqual(await poll(paidInFull, refuse("unauthorized")), paidInFull);
 });
 
