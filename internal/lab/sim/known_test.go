@@ -99,14 +99,14 @@ func TestKnownIssueRefusalsAndWaitsAfterAChange(t *testing.T) {
 }
 
 // These seeds once showed a late verdict, a needless refusal, a validator that stayed behind, and a thin proposer that closed every lane. The judge once blamed a paused validator in 332.
-func TestSeedsThatOnceBrokeAPromiseMissNoneButForAKnownCause(t *testing.T) {
+func TestSeedsThatOnceBrokeAPromiseKeepThemAll(t *testing.T) {
 	if testing.Short() || raceDetector {
 		t.Skip("it simulates busy networks")
 	}
 	t.Parallel()
 	for seed, weather := range map[uint64]Weather{34: loadedCrashes, 2144: AnyWeather, 32: siteOverload, 332: stormyAnchors, 19: thinUplinks} {
-		if result := Run(seed, weather, nil); result.Unexplained != nil {
-			t.Error(result.Unexplained)
+		if result := Run(seed, weather, nil); result.Violation != nil {
+			t.Errorf("seed %d: %v", seed, result.Violation)
 		}
 	}
 }
@@ -168,20 +168,20 @@ func TestKnownIssueUplinksThatAllFillMakeVerdictsLate(t *testing.T) {
 }
 
 func TestWhatBrakingCannotHelpGetsHardlyAPaymentRefused(t *testing.T) {
-	const purchases = 7 * 300
+	const purchases = 3 * 7 * 300
 	for name, change := range map[string]func(*host, []*host){
 		"a longer route": func(h *host, _ []*host) { h.delay = 100 * ms },
 		"slow syncs":     func(h *host, _ []*host) { h.w.syncTime = 450 * ms },
 	} {
 		t.Run(name, func(t *testing.T) {
-			missesOf := amongFive(t, change)
-			usually(t, "at most 5% are refused", func(seed uint64) bool {
+			missesOf, refused, dropped := amongFive(t, change), 0, 0
+			for seed := uint64(1); seed <= 3; seed++ {
 				m := missesOf(seed)
-				if m[Dropped] > 0 {
-					t.Error("payments are dropped in seed", seed)
-				}
-				return m[NeedlessRefusal] <= purchases/20
-			})
+				refused, dropped = refused+m[NeedlessRefusal], dropped+m[Dropped]
+			}
+			if refused > purchases/20 || dropped > 0 {
+				t.Errorf("of %d purchases, %d are refused and %d dropped", purchases, refused, dropped)
+			}
 		})
 	}
 }

@@ -8,8 +8,7 @@ import (
 
 // Any change to the protocol gives each seed another story. So a claim that chance has a part in is put to as many seeds as it takes.
 
-// usually fails unless a claim holds in most seeds. It goes on until those that keep it lead by two, or trail by six.
-// So it fails one time in 200 if three seeds in ten break the claim, and nine times in ten if three in four do.
+// usually fails unless a claim holds in the first seed, which no others may outvote, and in most. It goes on until those that keep it lead by two, or trail by six.
 func usually(t *testing.T, claim string, holds func(seed uint64) bool) {
 	t.Helper()
 	var broken []uint64
@@ -17,7 +16,7 @@ func usually(t *testing.T, claim string, holds func(seed uint64) bool) {
 		if lead++; !holds(seed) {
 			lead, broken = lead-2, append(broken, seed)
 		}
-		if lead == -6 {
+		if lead == -6 || lead < 0 && seed == 1 {
 			t.Errorf("of %d seeds, %v break this: %s", seed, broken, claim)
 			return
 		}
