@@ -18,4 +18,4 @@ In three more runs of that one, all violations were refusals, drops and late ver
 
 **Cost.** None to the product.
 
-**Test.** `TestKnownIssuePromisesOnFullLinksAndMachines` and `TestSeedsThatOnceBrokeAPromiseMissNoneButForAKnownCause`.
+**Test.** `TestKnownIssuePromisesOnFullLinksAndMachines` and `TestSeedsThatOnceBrokeAPromiseKeepThemAll`.
