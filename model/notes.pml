@@ -9,7 +9,7 @@
  *
  * Mistakes, each with -D:
  *   ALL_AGREE      a validator signs once all are on its side, and no note names the other
- *   TRUST_RETIRED  a retired host's note stays whole, as it may only if there is one validator
+ *   TRUST_RETIRED  a retired host's note stays whole
  *   NO_WAIT        the gate counts validators that vote, and not those that have their notes
  */
 #define TRUNK 0
@@ -40,7 +40,7 @@ hidden byte i, swap, agreeing;
 #ifdef TRUST_RETIRED
 #define staysWhole true
 #else
-#define staysWhole (HONEST + LIARS == 1) /* signstate.SealsAlone */
+#define staysWhole false
 #endif
 
 inline check() {

@@ -67,7 +67,7 @@ func (s *statusCommand) Run(ctx context.Context, out io.Writer) error {
 	case unwell > 0:
 		return exitError{fmt.Errorf("not current: %d of %d nodes", unwell, len(reports)), exitStale}
 	case slices.ContainsFunc(reports, func(r nodeReport) bool { return r.AwaitsNote }):
-		return exitError{errors.New("a validator waits for the others to vouch for it, so keep them all running; see 'Lost disks' in docs/seals.md"), exitStale}
+		return exitError{errors.New("a validator waits for the others to vouch for it, so keep them all running, and mend any that does not pledge. If a third wait like this, none can be vouched for: see 'Lost disks' in docs/seals.md"), exitStale}
 	}
 	return nil
 }

@@ -73,10 +73,6 @@ func (n *node) checkAnchorSetting(disk chainlog.Disk) error {
 		return fsync.Create(mark, nil)
 	case n.AllowNoAnchor:
 		return removeIfPresent(mark)
-	case had && n.sealing.notes.read().IsWhole(): // Adopting an anchor leaves that partial, so a build that knows none has run since.
-		if err := removeIfPresent(mark); err != nil || !n.Exposed {
-			return err
-		}
 	case had:
 		return fmt.Errorf("%w: this validator has run with an anchor, so set --anchor. To go on without, destroy the anchor and set --allow-no-anchor", daemon.ErrSettings)
 	case !n.Exposed:

@@ -2,11 +2,10 @@ package validator
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 
-	"kestrel/chain"
 	"kestrel/internal/protocol/chainlog"
+	"kestrel/internal/protocol/seal"
 	"kestrel/internal/protocol/signstate"
 )
 
@@ -23,14 +22,15 @@ func (n *node) recollect() (err error) {
 	if err := n.checkAnchorSetting(disk); err != nil {
 		return err
 	}
-	if err := n.claimRecords(disk); err != nil {
-		return err
-	}
 	memory := signstate.Memory{State: signstate.State{Locked: n.progress.read().Locked, Note: notes.read()}, Retired: isRetired(n.Data)}
 	rights, _ := memory.Judge(disk, network, n.Key.Public())
 	memory.Note = cmp.Or(memory.Note, inheritedNote(notes.path, &replica.Locked().Header, memory.Locked > 0 && !rights.Vote.Lost()))
 	if n.anchor != nil {
-		memory.State = n.anchor.State().Beside(memory.State)
+		anchored := n.anchor.State()
+		if memory.State = anchored.Beside(memory.State); anchored.Stage == signstate.Fresh && memory.Stage != signstate.Fresh {
+			n.Log.Warn("this host's records show votes, so the key may have run without its unused anchor, and is no longer taken for new. "+
+				"If they are a removed validator's, and this key has yet to be added, begin again with another key and anchor, and an empty record-dir", "records", n.RecordPrefix+".*")
+		}
 		rights, _ = memory.Judge(disk, network, n.Key.Public())
 	}
 	memory.Note = rights.Limit(memory.Note)
@@ -43,33 +43,13 @@ func (n *node) recollect() (err error) {
 	return nil
 }
 
-// claimRecords notes whose the host's records are, if it keeps them. Beside an unused anchor it deletes those of a former key, which would pass for a run without that anchor.
-// Records that name no key, as those of 0.4.0, may be this key's, and so they stay.
-func (n *node) claimRecords(disk chainlog.Disk) error {
-	owner := recordFile[chain.PublicKey]{path: recordPath(n.RecordPrefix, n.Genesis.Network.ID, "owner")}
-	if n.anchor == nil {
-		if err := owner.write(n.Key.Public(), true); err != nil {
-			n.Log.Warn(cannotNote, "error", err)
-		}
-		return nil
-	}
-	state, unused := n.anchor.State(), disk.Head == 0 || isRetired(n.Data)
-	if noted := owner.read(); state.Stage != signstate.Fresh || !unused || noted == state.Born || noted == (chain.PublicKey{}) {
-		return nil
-	}
-	if err := errors.Join(n.progress.remove(), n.sealing.notes.remove()); err != nil {
-		return fmt.Errorf("record-dir holds a former key's records, and must be writable once more: %w", err)
-	}
-	return nil
-}
-
 // leaveRecords saves in the anchor what the host's records held. Those are no longer kept, so their note must never pass for the whole again.
 func (n *node) leaveRecords() error {
 	if err := n.updateAnchor(n.stop, func(s *signstate.State) { *s = n.recalled.State }); err != nil {
 		return err
 	}
 	n.progress.path = ""
-	if note := n.sealing.notes.read(); note.IsWhole() {
+	if note := n.sealing.notes.read(); note != (seal.Note{}) && !note.Partial {
 		note.Partial = true
 		if err := n.sealing.notes.write(note, true); err != nil {
 			return fmt.Errorf("the anchor replaces a note in record-dir, which must be writable once more: %w", err)

@@ -56,12 +56,11 @@ func removeIfPresent(path string) error {
 // serveOperator logs what needs an operator's attention, and takes the order to resume the chain.
 func (n *node) serveOperator(ctx context.Context) {
 	waitWarning, callWarning, skewWarning := reminder{after: firstWarning}, reminder{after: firstWarning}, reminder{}
-	var listed *chain.Network
+	var listed listing
+	defer n.relistVouchers(&listed)
 	for running := true; running; running = wait.For(ctx, operatorPoll) {
 		view, now := *n.currentView(), n.steady()
-		if network := n.replica.Network(); network != listed && n.listVouchers(network) == nil { // A full disk is reported elsewhere.
-			listed = network
-		}
+		n.relistVouchers(&listed)
 		if waitWarning.due(now, view.Wait.Waiting()) {
 			n.Log.Warn(view.Wait.Describe(n.replica.Network()))
 		}

@@ -78,14 +78,6 @@ func (f *recordFile[T]) write(value T, durably bool) error {
 	return errors.Join(err, file.Close())
 }
 
-// remove deletes the file for good, if there is one.
-func (f *recordFile[T]) remove() error {
-	if _, err := os.Stat(f.path); err != nil {
-		return nil //nolint:nilerr // What cannot be found is not read either.
-	}
-	return errors.Join(os.Remove(f.path), fsync.Folder(filepath.Dir(f.path)))
-}
-
 // unlessHung runs a write, and gives up on it a second after the context has ended. A volume that hangs must not keep the validator from stopping.
 func unlessHung(ctx context.Context, write func() error) error {
 	done := make(chan error, 1)

@@ -32,10 +32,11 @@ type sealing struct {
 	// riders takes a channel for the result of the core's next sync.
 	riders chan chan error
 	// final and newKey are as the loop last woke us for them.
-	final    uint64
-	newKey   bool
-	notes    recordFile[seal.Note]
-	noteWait noteWait
+	final  uint64
+	newKey bool
+	notes  recordFile[seal.Note]
+	// noted says that the validator has a whole note, and has saved that.
+	noted atomic.Bool
 	// remembers and reporters are as in seal.Sealer.
 	remembers atomic.Bool
 	reporters atomic.Pointer[[]chain.PrivateKey]
@@ -123,7 +124,7 @@ func (s *sealing) run(ctx context.Context) error {
 			}
 			continue
 		}
-		s.noteWait.observe(n.steady(), n.replica.Network(), sealer.Sure(), n.peers.latest().fellowVoters(*view))
+		s.noted.Store(sealer.Sure())
 		s.await(sealer.Awaited())
 		timer.Reset(seal.Interval)
 		select {

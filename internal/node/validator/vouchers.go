@@ -8,22 +8,16 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"kestrel/chain"
-	"kestrel/internal/protocol/signstate"
 	"kestrel/internal/transport"
 )
 
 // A validator without its note seals again only once a supermajority of the others, its vouchers, have pledged its chain.
 // If too many lack theirs at once, none ever does. This file keeps the operators' steps from bringing that about.
 
-const (
-	// vouchersFile is in the data folder of a validator that would lose its note with a retired disk.
-	vouchersFile = "vouchers"
-	// vouchPatience is how long a validator expects to be vouched for while all the others vote. It takes them one block.
-	vouchPatience = 10 * time.Second
-)
+// vouchersFile is in the data folder of a validator that would lose its note with a retired disk.
+const vouchersFile = "vouchers"
 
 // ErrEndsSealing is wrapped if a step would leave a validator without its note, and with too few to vouch for it.
 var ErrEndsSealing = errors.New("it could end sealing for good")
@@ -33,15 +27,29 @@ type vouchers struct {
 	// Peers are the addresses of the other validators, of which so many are Needed.
 	Peers  []string
 	Needed int
+	// Paused says that sealing had paused. Some of those that run then do not pledge.
+	Paused bool
 }
 
-// listVouchers keeps the file true of an epoch.
-func (n *node) listVouchers(network *chain.Network) error {
+// A listing is what the file was made from.
+type listing struct {
+	network *chain.Network
+	paused  bool
+}
+
+// relistVouchers writes the file anew if it is out of date.
+func (n *node) relistVouchers(last *listing) {
+	if now := (listing{n.replica.Network(), n.replica.Seals().Paused() != ""}); now != *last && n.listVouchers(now.network, now.paused) == nil { // A full disk is reported elsewhere.
+		*last = now
+	}
+}
+
+func (n *node) listVouchers(network *chain.Network, paused bool) error {
 	path := filepath.Join(n.Data, vouchersFile)
-	if n.anchor != nil || !network.Protocol.Rules().Seals || signstate.SealsAlone(network) {
+	if n.anchor != nil || !network.Protocol.Rules().Seals {
 		return removeIfPresent(path)
 	}
-	list := vouchers{Needed: network.Supermajority()}
+	list := vouchers{Needed: network.Supermajority(), Paused: paused}
 	for _, v := range network.Voters() {
 		if v != n.self {
 			list.Peers = append(list.Peers, n.mesh.Address(network, v))
@@ -50,13 +58,16 @@ func (n *node) listVouchers(network *chain.Network) error {
 	return writeJSON(path, list)
 }
 
-// CheckRetirement fails with ErrEndsSealing if the validator of a data folder would lose its note by RetireDisk, and too few others are running to vouch for it.
+// CheckRetirement fails with ErrEndsSealing if the validator of a data folder would lose its note by RetireDisk, and too few others run and pledge to vouch for it.
 func CheckRetirement(ctx context.Context, data string, on transport.Net) error {
 	var list vouchers
 	if err := readJSON(filepath.Join(data, vouchersFile), &list); errors.Is(err, os.ErrNotExist) {
 		return nil
 	} else if err != nil {
 		return fmt.Errorf("%w: cannot read who would vouch for this validator: %w", ErrEndsSealing, err)
+	}
+	if list.Paused {
+		return fmt.Errorf("%w: this validator has no anchor, and sealing had paused when it stopped, so too few others may pledge for it to seal again", ErrEndsSealing)
 	}
 	ctx, cancel := context.WithTimeout(ctx, probePatience)
 	defer cancel()
@@ -77,23 +88,8 @@ func CheckRetirement(ctx context.Context, data string, on transport.Net) error {
 		ErrEndsSealing, list.Needed, running.Load(), len(list.Peers))
 }
 
-// A noteWait says whether a validator has yet to get its note back, and still may.
-type noteWait struct {
-	over atomic.Bool
-	// hopefulAt is when some validator last did not vote.
-	hopefulAt time.Duration
-}
-
-// observe takes whether the validator has a whole note, and has saved that.
-func (w *noteWait) observe(now time.Duration, network *chain.Network, noted bool, fellowVoters int) {
-	others := network.Members() - 1
-	if fellowVoters < others {
-		w.hopefulAt = now
-	}
-	w.over.Store(noted || others < network.Supermajority() || now-w.hopefulAt >= vouchPatience)
-}
-
-// awaitsNote is as in api.Status.
+// awaitsNote is as in api.Status. No time ends the wait: a validator that votes without pledging may be mended at any moment.
 func (n *node) awaitsNote() bool {
-	return n.replica.Network().Protocol.Rules().Seals && !n.sealing.noteWait.over.Load()
+	network := n.replica.Network()
+	return network.Protocol.Rules().Seals && !n.sealing.noted.Load() && network.Members() > network.Supermajority()
 }

@@ -93,7 +93,7 @@ func TestNoDiskIsRetiredThatTooFewCouldVouchFor(t *testing.T) {
 	for _, test := range []struct {
 		validators, stopped int
 		anchors, refused    bool
-	}{{4, 2, false, true}, {3, 1, false, true}, {3, 3, true, false}, {1, 1, false, false}} {
+	}{{4, 2, false, true}, {3, 1, false, true}, {3, 3, true, false}, {1, 1, false, true}} {
 		memnet.Run(t, fmt.Sprintf("%+v", test), func(t *testing.T) {
 			n := newSealingHosts(t, test.validators, test.anchors)
 			for v := range test.stopped {
@@ -129,19 +129,31 @@ func TestSealingOutlastsTheLossOfEveryRuntimeFolder(t *testing.T) {
 	})
 }
 
-func TestAValidatorAwaitsItsNoteOnlyWhileThatCanCome(t *testing.T) {
+// A validator that cannot write its note votes, but vouches for nobody.
+func TestNoSecondNoteIsGivenUpWhileAValidatorCannotPledge(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		n := newSealingHosts(t, 4, false)
+		var config Config
+		for _, adjust := range n.adjust {
+			adjust(3, &config)
+		}
+		note := recordPath(config.RecordPrefix, n.Genesis.Network.ID, "pledged")
+		n.check(errors.Join(os.Symlink(t.TempDir(), note+".folder"), os.Rename(note+".folder", note)))
 		n.stop(0)
-		n.stop(1)
-		n.check(errors.Join(RetireDisk(n.members[0].dir), RetireDisk(n.members[1].dir)))
+		n.check(n.retire(0))
 		n.start(0)
-		n.start(1)
 		n.expectStatus(0, "votes", func(s api.Status) bool { return s.Voting })
-		n.stop(3)
-		time.Sleep(2 * vouchPatience)
-		n.expectStatus(0, "awaits its note", func(s api.Status) bool { return s.AwaitsNote && !s.AsOf.Stale })
-		n.start(3)
-		n.expectStatus(0, "gives up", func(s api.Status) bool { return !s.AwaitsNote && s.SealsPaused != "" })
+		time.Sleep(15 * time.Second)
+		n.expectStatus(0, "awaits its note", func(s api.Status) bool { return s.AwaitsNote && s.SealsPaused != "" })
+		n.stop(1)
+		if err := n.retire(1); !errors.Is(err, ErrEndsSealing) {
+			t.Fatalf("retiring a second disk gives %v", err)
+		}
+		n.start(1)
+		n.check(os.Remove(note))
+		n.awaitSafeStop(0)
+		n.expectSealed(n.members[1].url)
+		n.stop(1)
+		n.check(n.retire(1))
 	})
 }

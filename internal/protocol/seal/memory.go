@@ -31,9 +31,6 @@ type Note struct {
 // Ended reports whether the validator has seen the chain's end. It may have reported for a successor, and so signs nothing more.
 func (n Note) Ended() bool { return n.End != chain.Hash{} }
 
-// IsWhole reports whether the note claims to cover all that the validator has signed.
-func (n Note) IsWhole() bool { return n != Note{} && !n.Partial }
-
 // Seats is a set with a bit for each seat.
 type Seats [chain.MaxValidators / 8]byte
 

@@ -1,8 +1,6 @@
 package signstate
 
 import (
-	"slices"
-
 	"kestrel/chain"
 	"kestrel/internal/protocol/chainlog"
 	"kestrel/internal/protocol/seal"
@@ -94,15 +92,8 @@ func (m Memory) Judge(disk chainlog.Disk, network *chain.Network, key chain.Publ
 		finding, verdict.Inherits = Doubted, kept
 	}
 	rights := Table[keeper][finding]
-	rights.Seal = rights.Seal || finding != Behind && SealsAlone(network)
 	verdict.Trust = rights.Vote
 	return rights, verdict
-}
-
-// SealsAlone reports whether a chain has always had one validator, and version 5 or later, in which every build signs only with a note or on the others' pledges.
-// No other host can then have signed for that validator, not even a handover. So its note stays whole when its disk is retired.
-func SealsAlone(network *chain.Network) bool {
-	return !slices.ContainsFunc(network.Committees(), func(c *chain.Committee) bool { return c.Members() > 1 || !c.Protocol.Rules().NamesEndOfSealing })
 }
 
 func (m Memory) keeper(network *chain.Network, key chain.PublicKey) Keeper {

@@ -71,19 +71,12 @@ func TestWhatAValidatorMayDoWhenItStarts(t *testing.T) {
 	}
 }
 
-func TestARetiredNoteStaysWholeOnlyIfNoOtherHostCanHaveSigned(t *testing.T) {
-	memory := Memory{State: State{Note: seal.Note{Seq: 9}}, Retired: true}
-	for _, test := range []struct {
-		version    chain.Protocol
-		validators int
-		head       uint64
-		whole      bool
-	}{{5, 1, 9, true}, {5, 1, 8, false}, {4, 1, 9, false}, {5, 2, 9, false}} {
-		network := chaintest.NewNetworkIn(test.version, test.validators, 1, 0)
-		rights, _ := memory.Judge(chainlog.Disk{Trust: chainlog.DiskRejoined, Head: test.head}, network.Network, network.ValidatorKeys[0].Public())
-		if rights.Seal != test.whole || rights.Vote >= chainlog.DiskProven {
-			t.Errorf("%+v gives %+v", test, rights)
-		}
+// The note may have been copied to another host, which has sealed more.
+func TestEvenASoleValidatorDoesNotSealOnARetiredNote(t *testing.T) {
+	memory, network := Memory{State: State{Note: seal.Note{Seq: 9}}, Retired: true}, chaintest.NewNetworkIn(5, 1, 1, 0)
+	rights, _ := memory.Judge(chainlog.Disk{Trust: chainlog.DiskRejoined, Head: 9}, network.Network, network.ValidatorKeys[0].Public())
+	if rights.Seal || rights.Vote >= chainlog.DiskProven {
+		t.Errorf("it has %+v", rights)
 	}
 }
 
