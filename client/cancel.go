@@ -145,7 +145,9 @@ func (c *Client) CancelPurchase(ctx context.Context, key Signer, purchase Purcha
 		return Receipt{}, &UndecidedError{ID: purchase.ID(), Cause: errors.New("only a use of a reusable request that names a fence can be called off: wait for its receipt or its expiry")}
 	}
 	if c.parents.of(purchase.ChainID) == nil {
-		if err := c.withdraw(ctx, key, purchase); err != nil {
+		if err := c.withdraw(ctx, key, purchase); isDenied(err) { // No fence stands, so it must not be sent again.
+			return c.Await(ctx, purchase.ID(), level)
+		} else if err != nil {
 			return Receipt{}, &UndecidedError{ID: purchase.ID(), Cause: err}
 		}
 	}
@@ -172,6 +174,8 @@ func (c *Client) withdraw(ctx context.Context, key Signer, purchase Purchase) er
 	_, err = c.paying(key, Purchase{ChainID: purchase.ChainID, Purchase: terms}).reach(ctx, chain.Final)
 	if decline, ok := errors.AsType[*DeclinedError](err); ok && decline.Receipt.PutsUpFence() {
 		return nil
+	} else if isDenied(err) {
+		return err
 	}
 	return fmt.Errorf("it was not called off: %v", err) //nolint:errorlint // The withdrawal's fate is not the purchase's.
 }

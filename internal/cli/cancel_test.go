@@ -89,6 +89,9 @@ func TestADeniedKeyIsWarnedAndCallsOffItsUseOfACode(t *testing.T) {
 			t.Errorf("the denial says %v", err)
 		}
 		w.expectAt(code, use+" --cancel", exitExpired, "")
+		w.expect("key revoke KEY.phone --key KEY", 0, "")
+		w.expectAt(code, use+"2", exitDenied, "")
+		w.expectAt(code, use+"2 --cancel", exitExpired, "")
 	})
 }
 

@@ -9,6 +9,7 @@
 **Cause.** Only the help said that a denial is undecided. `CancelPurchase` sent the use again to get its decline, but authority is checked before the fence.
 
 **Fix.** The message says until when the payment may still execute. After the withdrawal, a denial leads to a wait for the receipt or the proven expiry.
+An independent test of that fix found that a revoked key, whose withdrawal is denied too, still stayed undecided. It now waits in the same way. At an open link it cannot, since the earlier attempts' ids are unknown: another key of the account must call those off.
 
 **Cost.** Such a cancellation waits for the use's expiry.
 

@@ -5,6 +5,7 @@ import { bytes32 } from "./bytes.js";
 import type { ClientCalls } from "./client-calls.js";
 import {
   DeclinedError,
+  DeniedError,
   ExpiredError,
   MalformedError,
   NO_ID,
@@ -113,7 +114,7 @@ export async function proveCancelled(request: PaymentRequest, level: Level, prov
   throw proven ? new RequestCancelledError() : new ProofError("the node calls the request cancelled");
 }
 
-/** Puts up a fence before a printed code's purchase. */
+/** Puts up a fence before a printed code's purchase. It throws a DeniedError if the key may not. */
 export async function withdraw(
   client: ClientCalls,
   key: Signer,
@@ -128,6 +129,7 @@ export async function withdraw(
     const plain = { chain_id, payer, payee, amount: totalOf(purchase), reference, expiry, salt: randomSalt() };
     return client.pay(key, withSale(plain, { fence: WITHDRAWAL }), { signal });
   })().catch((error) => error);
+  if (failure instanceof DeniedError) throw failure;
   // The withdrawal's fate is not the purchase's.
   if (!(failure instanceof DeclinedError && failure.reason === "withdrawn"))
     throw new UndecidedError(purchaseId(purchase), `it was not called off: ${failure}`);

@@ -520,11 +520,13 @@ export class Client {
   async cancelPurchase(key: Signer, purchase: Purchase, options: LevelOptions = {}): Promise<ProvenReceipt> {
     const { signal } = checkMembers(options, LEVEL_OPTIONS);
     checkSaved(purchase);
-    if (!this.#parentOf(purchase)) await withdraw(this, key, purchase, signal);
-    // That can no longer pay it, and gets its decline proven. If no lane takes it, only its expiry has a proof.
-    return this.pay(key, purchase, options).catch((failure) =>
-      failure instanceof DeniedError ? this.wait(purchaseId(purchase), options) : Promise.reject(failure),
-    );
+    try {
+      if (!this.#parentOf(purchase)) await withdraw(this, key, purchase, signal);
+      return await this.pay(key, purchase, options); // That can no longer pay it, and gets its decline proven.
+    } catch (failure) {
+      if (!(failure instanceof DeniedError)) throw failure;
+      return this.wait(purchaseId(purchase), options); // No lane takes it, so only its expiry has a proof.
+    }
   }
 
   /**

@@ -129,7 +129,8 @@ test("a wallet is told of the request, and not of one attempt", { timeout: 180_0
       client.newRequest({ payee, amount: 10n, reusable: true }),
     ];
     const use = client.purchaseFor(code, owner.address, await client.fenceFor(code, owner.address));
-    await assert.rejects(client.cancelPurchase(key, use), sdk.ExpiredError);
+    const stranger = sdk.onBehalfOf(owner.address, sdk.Key.generate()); // Its withdrawal is denied too.
+    await Promise.all([key, stranger].map((by) => assert.rejects(client.cancelPurchase(by, use), sdk.ExpiredError)));
   });
 
   await t.test("a gate is told of the request, whichever tap it relays", async () => {
