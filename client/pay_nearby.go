@@ -24,7 +24,7 @@ func (p *pool) readerBefore(node int) *link {
 
 // considerNearby decides where to ask about the send that has just been answered. The read node was asked for its status beside that.
 func (p *pursuit) considerNearby(reader *link) {
-	if reader == nil {
+	if reader == nil || p.stay.best != 0 { // It may be the one that replays an old receipt.
 		return
 	}
 	if g := reader.glanceSince(p.sentAt - glanceLife); g != nil && p.nearby.Takes(g.asOf, g.roundTrip, uptime()-p.sentAt, uptime()) {

@@ -125,6 +125,8 @@ func (n *Nodes) answer(node int, call *request, reply func(any, *api.Error)) {
 		})
 	case api.MethodPayment:
 		reply(n.hold(&call.Params.PaymentParams))
+	case api.MethodSpare:
+		reply(true, nil)
 	default:
 		panic("a case's nodes have no method " + call.Method)
 	}

@@ -27,6 +27,7 @@ import { SLOT_MS, hasEvidence, mayPrompt, signPaymentAsync } from "./purchase.js
 import { Unconfirmed } from "./quorum.js";
 import { belowSeals, checkSeals, sealFailure, sealReceipt } from "./seal.js";
 import type { Signer } from "./signer.js";
+import { Stay } from "./stay.js";
 import { Tour } from "./tour.js";
 import { isTransferId } from "./transfer.js";
 import { decide } from "./verdict.js";
@@ -101,6 +102,7 @@ export class Pursuit {
   readonly #nearby = new Nearby();
   readonly #hedger: Hedger;
   readonly #denials = new Denials();
+  readonly #stay = new Stay();
 
   constructor(
     private readonly tour: Tour,
@@ -273,7 +275,7 @@ export class Pursuit {
     const answer = await this.#awaitAnswer(link, level).catch((failure) => Promise.reject(denial ?? failure));
     if (denial && !answer.receipt && answer.state !== "expired") throw denial;
     const revocation = this.#revocationIn(answer);
-    if (revocation) return revocation;
+    if (revocation) return (this.#noteRevocation(), revocation);
     if (answer.state === "unknown" && this.#staleGraceMs > 0) return void this.#hedger.stillPending();
     const receipt = await this.#judge(link, answer).catch((failure) => {
       throw failure instanceof StaleError ? (refusal ?? failure) : failure;
@@ -281,10 +283,25 @@ export class Pursuit {
     // A stale node answers at once, so asking it again would only spin.
     if (answer.as_of.stale && (!receipt || rank(receipt.level) < rank(level)))
       throw (!receipt && refusal) || new StaleError();
+    this.#checkStay(receipt, level);
     this.tour.served();
     if (refusal && !receipt) throw refusal;
     if (this.#sent && !receipt) this.#hedger.stillPending();
     return receipt;
+  }
+
+  #checkStay(receipt: ProvenReceipt | undefined, wanted: Level): void {
+    const enough = receipt && rank(receipt.level) >= rank(wanted);
+    if (this.#stay.isOver(receipt?.level, performance.now()) && !enough && this.tour.nodes.count > 1)
+      throw new KestrelError("the node proves no higher level");
+  }
+
+  #noteRevocation(): void {
+    if (!this.#stay.endsAtRevocation()) return;
+    const { tour } = this;
+    tour.nodes.advisor.suspect(tour.node, performance.now());
+    tour.node = (tour.node + 1) % tour.nodes.count;
+    this.#stay.moved();
   }
 
   /** Notes an answer's cursor, unless it takes back the receipt on show. */
@@ -309,6 +326,7 @@ export class Pursuit {
       const receipt = answer.state === "unknown" && answer.as_of.stale ? undefined : await this.#judge(link, answer);
       const enough = receipt && rank(receipt.level) >= rank(level);
       if (!enough && !this.#nearby.keeps(answer.as_of, performance.now())) leave();
+      if (!answer.as_of.stale) this.#checkStay(receipt, level);
       if (enough || !answer.as_of.stale) this.tour.served();
       return receipt;
     } catch (failure) {
@@ -421,7 +439,7 @@ export class Pursuit {
       this.#sent = (await this.#hedger.wait("acceptance", send(), watched)).acceptance;
       if (this.#sent) this.#hedger.accepted();
       this.#denials.weigh(this.id);
-      const glance = reader?.glance;
+      const glance = this.#stay.hadReceipt ? undefined : reader?.glance; // It may be the one that replays an old receipt.
       if (glance && glance.at >= since && this.#nearby.takes(glance, this.#hedger.waitedMs, performance.now()))
         this.#askingNearby = reader;
     } catch (failure) {
@@ -523,6 +541,7 @@ export class Pursuit {
 
   /** Prepares the next step. Sending again without waiting for the last send's verdict is safe, and saves a second. */
   async #setBack(failure: unknown): Promise<undefined> {
+    this.#stay.moved();
     if (failure instanceof ExpiredError || failure instanceof SignerError || failure instanceof DeniedError)
       throw failure;
     if (failure instanceof TapRefused) throw new UndecidedError(this.id, failure, this.#refusal);

@@ -199,6 +199,10 @@ final class Payment {
     boolean revoked = receipt != null && receipt.level == Level.PROVISIONAL
         && (found != null && found.level != Level.PROVISIONAL ? elsewhere : saidRevoked);
     if (revoked) revoke();
+    if (revoked && revocations > 1 && (found == null || found.level == Level.PROVISIONAL)) {
+      fail(Failure.of("it may show and take back one receipt without end"));
+      return true;
+    }
     if (found != null && (receipt == null || !elsewhere && receipt.level.below(found.level))) {
       retry.executed(loop.now() - sentAt);
       retry.served();

@@ -50,6 +50,16 @@ final class PaymentTest {
     holds(t.chain.open.isEmpty(), "it goes on asking");
   }
 
+  static void testASecondRevocationMovesItOn() {
+    PaymentTest t = new PaymentTest().accept();
+    for (int i = 0; i < 2; i++) {
+      same(t.chain.latest().node, 0);
+      t.prove(PAID, 1, Level.PROVISIONAL).answer("state", "pending", "revoked", true);
+    }
+    same(t.chain.latest().node, 1);
+    t.accept().prove(PAID, 1, Level.FINAL).told("PAID PROVISIONAL", "REVOKED", "PAID PROVISIONAL", "REVOKED", "PAID FINAL");
+  }
+
   static void testALockElsewhereRevokes() {
     new PaymentTest().accept().prove(PAID, 1, Level.PROVISIONAL).prove(DECLINED, 2, Level.FINAL).told("PAID PROVISIONAL", "REVOKED", "DECLINED insufficient_funds");
   }

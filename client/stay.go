@@ -1,0 +1,44 @@
+package client
+
+import (
+	"errors"
+	"time"
+
+	"kestrel/chain"
+)
+
+// longestStay is how long a node may answer about an executed purchase without proving a higher level.
+const longestStay = 3 * time.Second
+
+var errNoHigherLevel = errors.New("the node proves no higher level")
+
+// A stay bounds how long one node can keep a pursuit from the others with a receipt that is true, but old.
+type stay struct {
+	// best is the highest level proven so far, even if that was taken back.
+	best chain.Level
+	// until is the uptime at which the present node has had its turn, or zero before its first answer.
+	until time.Duration
+	// revoked says that the present node has taken a receipt back.
+	revoked bool
+}
+
+// isOver notes the level that an answer proves, if any.
+func (s *stay) isOver(level chain.Level, now time.Duration) bool {
+	if level > s.best || s.until == 0 {
+		s.best, s.until = max(s.best, level), now+longestStay
+	}
+	return s.best != 0 && now > s.until
+}
+
+func (s *stay) moved() { *s = stay{best: s.best} }
+
+// noteRevocation leaves a node at its second, since it can show and take back one receipt without end.
+func (p *pursuit) noteRevocation() {
+	if !p.stay.revoked {
+		p.stay.revoked = true
+		return
+	}
+	p.nodes.advisor.Suspect(p.Node, uptime())
+	p.Node = (p.Node + 1) % len(p.nodes.links)
+	p.stay.moved()
+}
