@@ -120,7 +120,7 @@ func newSwap(t *testing.T, first string) *swap {
 	return w
 }
 
-// expect checks the rounds of which the group has heard all, by account. Round 3 has only a sale.
+// expect checks the rounds of which the group has heard all, by account. A round from 3 on has only a sale.
 func (w *swap) expect(s *service, want string) {
 	w.t.Helper()
 	w.pass()
@@ -135,7 +135,7 @@ func (w *swap) expect(s *service, want string) {
 		heard[round] = append(heard[round], m.Type)
 	}
 	for round, kinds := range heard {
-		if slices.Sort(kinds); fmt.Sprint(kinds) != map[bool]string{true: "[payment.received]", false: "[hold.expired hold.placed payment.received request.paid]"}[round[2] == '3'] {
+		if slices.Sort(kinds); fmt.Sprint(kinds) != map[bool]string{true: "[payment.received]", false: "[hold.expired hold.placed payment.received request.paid]"}[round[2] >= '3'] {
 			w.t.Errorf("of %s it has heard %v", round, kinds)
 		}
 	}
@@ -266,6 +266,39 @@ func TestAMemberThatLeftJustBeforeAStopIsBackOnlyFromItsDate(t *testing.T) {
 					t.Errorf("it hears of the rounds %v, not %s", got, c.want)
 				}
 			})
+		})
+	}
+}
+
+// leave has the index see the leaver go, between its sales of 3 and 4, and then stops it.
+func leave(t *testing.T) *swap {
+	w := &swap{fixture: newFixture(t, "sqlite", memnet.New()), folder: t.TempDir()}
+	w.pass()
+	w.write("STAYER,,\nLEAVER,,\n")
+	s := w.startIndex()
+	w.acme = s.addAcmesEndpoint(chain.Final)
+	w.pass(w.Purchase(0, leaver, 3))
+	w.write("STAYER,,\n")
+	w.pass()
+	w.pass(w.Purchase(0, leaver, 4))
+	w.expect(s, "[1:3]")
+	must(0, s.stop())
+	return w
+}
+
+func TestALeaverThatSchema13StillListsIsInDoubtFromItsRemoval(t *testing.T) {
+	for name, atStart := range map[string]string{"a sound file": "STAYER,,\n", "faulty at the start": "0x12,,\n"} {
+		memnet.Run(t, name, func(t *testing.T) {
+			w := leave(t)
+			must(w.sql().Exec("DELETE FROM departures; UPDATE backlogs SET listed = 0"))
+			w.write(atStart)
+			s := w.startIndex()
+			w.write("STAYER,,\n")
+			w.pass()
+			w.expect(s, "[1:3]")
+			if got := must(s.client(token).Status(insisting(t.Context()))).Problem; !strings.Contains(got, w.Address(leaver).String()+" with a member_until") {
+				t.Errorf("its problem is %q", got)
+			}
 		})
 	}
 }

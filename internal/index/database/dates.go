@@ -47,26 +47,42 @@ func (l *memberList) applyDates(group *access.Group) {
 }
 
 // doubtUndated deals with all in which the list still differs from a sound file. Each such edit was made between the moment when the database left off and the present.
-func (l *memberList) doubtUndated(group *access.Group, leftOff Moment) {
-	present := MomentAt(max(api.Timestamp(time.Now().UnixMilli()), leftOff.Time+1))
-	after := func(m Moment) Moment {
-		if m.Time > leftOff.Time {
-			return m
-		}
-		return leftOff
-	}
-	for account, joined := range l.joined {
+// A removal may go back to whole, the last moment at which the list is known to have had none.
+func (l *memberList) doubtUndated(group *access.Group, leftOff, whole Moment) {
+	for account := range l.joined {
 		if account != anybody && !group.Has(account) && l.isMember(account) {
-			l.end(account, stay{joined: joined, left: after(joined)})
-			l.end(account, stay{after(joined), present, leftUnseen})
+			l.doubtLeaving(account, whole, upTo(time.Now(), leftOff))
 		}
 	}
 	for _, account := range group.Members {
-		if s, known, over := l.latest(account); !known || over {
-			l.end(account, stay{after(s.left), present, joinedUnseen})
-			l.begin(account, present)
+		if !l.isMember(account) {
+			l.doubtJoining(account, leftOff, upTo(time.Now(), leftOff))
 		}
 	}
+}
+
+// upTo returns the end of a doubt about an edit that was noticed at some time.
+func upTo(noticed time.Time, leftOff Moment) Moment {
+	return MomentAt(max(api.Timestamp(noticed.UnixMilli()), leftOff.Time+1))
+}
+
+func laterOf(a, b Moment) Moment {
+	if a.Time > b.Time {
+		return a
+	}
+	return b
+}
+
+func (l *memberList) doubtLeaving(account chain.Address, from, to Moment) {
+	joined := l.joined[account]
+	l.end(account, stay{joined: joined, left: laterOf(joined, from)})
+	l.end(account, stay{laterOf(joined, from), to, leftUnseen})
+}
+
+func (l *memberList) doubtJoining(account chain.Address, from, to Moment) {
+	s, _, _ := l.latest(account)
+	l.end(account, stay{laterOf(s.left, from), to, joinedUnseen})
+	l.begin(account, to)
 }
 
 // settleDoubts replaces each doubtful stay whose edit the file now dates by the parts in which the account was a member. The group may be nil.

@@ -192,6 +192,19 @@ func hasMemberList(ctx context.Context, tx transaction, name string) (begun bool
 	return begun, err
 }
 
+// wholeUntil returns the last moment at which a saved list is known to have had no removal that it lacks.
+// A list of schema 13 keeps a leaver for a minute as if it were a member, and shows that only by an open backlog.
+func wholeUntil(ctx context.Context, tx transaction, name string, leftOff Moment, n *Numbering) (Moment, error) {
+	opened, err := collect(ctx, tx, func(m *Moment) []any { return []any{&m.Locked, &m.Time} },
+		`SELECT owed_from / $2 - 1, COALESCE((SELECT time_ms FROM partials WHERE seq < owed_from / $2 ORDER BY seq DESC LIMIT 1), 0)
+		FROM backlogs WHERE listed = 0 AND owed_to = $3 AND owed_from >= $2 AND `+groupsBacklogs+" ORDER BY owed_from LIMIT 1",
+		subjectColumn(chain.Address{}, name), positionsPerPartial, openEnd)
+	if err != nil || len(opened) == 0 {
+		return leftOff, err
+	}
+	return Moment{min(n.RunningSeq(opened[0].Locked), leftOff.Locked), min(opened[0].Time, leftOff.Time)}, nil
+}
+
 // beginMemberList saves the present members of a new endpoint's group, unless it has a list. The file may be half written by the Writer's next transaction.
 func (db *DB) beginMemberList(ctx context.Context, tx transaction, name string) error {
 	if begun, err := hasMemberList(ctx, tx, name); err != nil || begun || name == "" {
@@ -256,12 +269,16 @@ func (a *audience) followGroup(ctx context.Context, tx transaction, before *audi
 	list.replay(a.edits[name], now, p)
 	list.settleDoubts(group)
 	if list.applyDates(group); !list.compared && sound && begun && now != (Moment{}) {
-		list.doubtUndated(group, now)
+		whole, err := wholeUntil(ctx, tx, name, now, &p.Numbering)
+		if err != nil {
+			return nil, err
+		}
+		list.doubtUndated(group, now, whole)
 	}
 	list.compared = list.compared || sound
 	list.follow(group, sound, now)
-	if err := list.save(ctx, a.db, tx); err != nil {
-		return nil, err
+	if err := list.save(ctx, a.db, tx); err != nil || !list.compared {
+		return list, err
 	}
 	_, err = tx.ExecContext(ctx, "UPDATE backlogs SET listed = 1 WHERE listed = 0 AND "+groupsBacklogs, subjectColumn(chain.Address{}, name))
 	return list, err
