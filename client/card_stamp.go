@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -54,7 +55,9 @@ func (p *pool) proveStamp(ctx context.Context, expiry chain.Expiry) (*datedStamp
 	return promptly(p, func() (proven *datedStamp, err error) {
 		err = p.read(ctx, func(l *link) error {
 			var latest api.Block
-			if err := p.call(ctx, l, 0, api.MethodBlock, api.BlockParams{}, &latest); err != nil {
+			if err := p.call(ctx, l, 0, api.MethodBlock, api.BlockParams{}, &latest); saysNever(err) {
+				return fmt.Errorf("the node shows no block: %s", err.Error()) // Another may.
+			} else if err != nil {
 				return err
 			} else if err := p.known.checkTimeIsUp(1, latest.Anchor); err != nil {
 				return err

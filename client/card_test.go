@@ -275,13 +275,18 @@ func TestAFalseStampCostsOneTapWhichIsReported(t *testing.T) {
 			result.(map[string]any)["locked"].(map[string]any)["hash"] = chain.Hash{1}
 			return result
 		})
-		c.reconnect(client.Config{URLs: []string{liar, c.Nodes[1].URL}})
+		refusing := func(any) any { return api.Errorf(api.CodeInvalidParams, "no block") }
+		c.reconnect(client.Config{URLs: []string{c.alteringAt(liar, api.MethodBlock, refusing), c.Nodes[1].URL}})
 		till, request := c.open(), c.sell(client.Sale{Amount: 10})
 		c.take(till, request)
 		refused := <-c.events
 		equal(c.t, refused.Tap.Denied && strings.Contains(refused.Err.Error(), "stamp"), true)
-		c.take(till, request)
-		must(c.t, c.settled().Err)
+		for range 3 { // Meanwhile the liar becomes the first choice again.
+			c.take(till, request)
+			must(c.t, c.settled().Err)
+			time.Sleep(3 * time.Second)
+			request = c.sell(client.Sale{Amount: 10})
+		}
 	})
 }
 

@@ -2,7 +2,8 @@
 
 import type { Address, Block, Hex, PaymentRequest, Purchase, Status } from "./api.js";
 import { Tag, bytes32, bytes64, fromHex, hash, join, toHex, u64, u8 } from "./bytes.js";
-import { AlteredError, CardError, StaleError } from "./errors.js";
+import { AlteredError, CardError, ProofError, StaleError } from "./errors.js";
+import { saysNever } from "./expiry.js";
 import { Key } from "./key.js";
 import { type Network, verifyAnchor } from "./network.js";
 import type { Nodes } from "./nodes.js";
@@ -62,7 +63,9 @@ export async function latestLocked(
   const prove = (signal: AbortSignal) => {
     const tour = new Tour(nodes, signal);
     return tour.read(async (link) => {
-      const { anchor } = await tour.call<Block>(link, "kestrel_block", {});
+      const { anchor } = await tour.call<Block>(link, "kestrel_block", {}).catch((failure) => {
+        throw saysNever(failure) ? new ProofError(`the node shows no block: ${failure.message}`) : failure; // Another may.
+      });
       const { header, level } = verifyAnchor(link.network, anchor ?? { headers: [] });
       if (level !== "final" || !covers(header.slot, purchase)) throw new StaleError();
       return { locked: header, slot: header.slot };

@@ -138,6 +138,19 @@ test("a stamp that is in doubt comes from a final block, past a frozen node", as
   assert.deepEqual([latest?.locked.hash, virtual.now < 300], [finalBlock(slot).anchor.headers[0]!.hash, true]);
 });
 
+test("a stamp that is in doubt comes from a final block, past a node that refuses to show one", async (t) => {
+  const [virtual, slot] = [new Virtual(t), vectors.headers[0].header.slot];
+  let refuses = false;
+  const refuse = refusal("invalid_params", "never");
+  const first: Script = { kestrel_block: (...call) => (refuses ? refuse(...call) : finalBlock(slot)) };
+  const nodes = new Nodes([virtual.listen(play(0, first)), virtual.listen(play(1, {}))], 1500, undefined);
+  t.after(() => nodes.close());
+  await virtual.until(nodes.first());
+  nodes.stampsDoubted = refuses = true;
+  const latest = await virtual.until(latestLocked(nodes, purchase(0), undefined));
+  assert.equal(latest?.locked.hash, finalBlock(slot).anchor.headers[0]!.hash);
+});
+
 test("a client knows the fence of its own decline at a printed code", () => {
   const [declines, use] = [new RecentDeclines(), { ...purchase(0), id, time: 10_500, salt: `0x${"80".repeat(8)}` }];
   const declined = (reason: string) => ({ ...use, reason, details: { kind: "sale", raw: "0x010800000001" } });
