@@ -33,6 +33,8 @@ const MEMORY_MS = 5000;
 /** A client that pays rarely still remembers so many waits. A first guess counts as GUESS_WEIGHT. */
 const LEAST_WEIGHT = 8;
 const GUESS_WEIGHT = 3;
+/** Every hedge counts as a wait of the limit, even an early one, so a run of them would raise that without end. */
+const LONGEST_WAIT_MS = 60_000;
 
 /** A moving mean and mean deviation of waits, like the one from which TCP takes its timeout. */
 class Estimate {
@@ -58,7 +60,7 @@ class Estimate {
 
   /** Counts a wait as no longer than the limit. So one outage barely raises the limit, and lasting slowness does. */
   add(wait: number, now: number): void {
-    const [fading, off] = [this.#fading(now), Math.min(wait, this.limit) - this.mean];
+    const [fading, off] = [this.#fading(now), Math.min(wait, this.limit, LONGEST_WAIT_MS) - this.mean];
     this.#count = this.#count * fading + 1;
     this.#updated = now;
     this.#weight = Math.max(this.#weight * fading, Math.min(this.#weight, LEAST_WEIGHT)) + 1;

@@ -108,3 +108,9 @@ test("a crowd that a full chain turns away stays in its lane", async (t) => {
     assert.equal(tours.filter((tour) => tour.node !== 0).length, chain_full ? 32 : 100);
   }
 });
+
+test("a run of hedges leaves a limit that a timer can take", () => {
+  const advisor = new Advisor(2, 0);
+  for (let now = 0; now < 1000; now++) advisor.observe("acceptance", advisor.usualLimit("acceptance"), now * 1000);
+  assert.ok(advisor.usualLimit("acceptance") <= 300_000);
+});
