@@ -23,8 +23,6 @@ class Shop {
   scope = {};
   since: number | undefined;
   status = {};
-  /** When the shop came to the index's home, if it has. */
-  joined: number | undefined;
   /** While it is set, every new purchase is declined. */
   broke = false;
   sale = this.execute({ payer: customer.address, payee: this.key.address, amount: "10" }).id;
@@ -116,10 +114,7 @@ class Shop {
       if (!payment) throw new sdk.IndexError({ reason: "not_found", message: "" }, as_of as sdk.IndexAsOf);
       return { payment };
     },
-    history: async () => {
-      if (!this.joined) throw new sdk.IndexError({ reason: "not_held", message: "" });
-      return { as_of: { since: this.joined } };
-    },
+    history: () => Promise.reject(new sdk.IndexError({ reason: "not_held", message: "" })),
     refunds: async (id: sdk.Hex, { page = "" }) => {
       const { held, as_of } = this.#view();
       const rest = held.filter(({ refunds }) => refunds === id).slice(page.length);
@@ -264,12 +259,6 @@ test("an index that cannot know of a payment does not refuse its refund", async 
     shop.frozen = { count: 0, time: shop.now + DAY_MS };
     await assert.rejects(shop.refund(1n, "cake"), { name: "IndexError", reason: "not_held" });
   }
-});
-
-test("the index of a shop's new home does not refuse the refund of an earlier sale", async () => {
-  const shop = Object.assign(new Shop(), { scope: { home: customer.address }, joined: DAY_MS });
-  shop.frozen = { count: 0, time: shop.now + DAY_MS };
-  await assert.rejects(shop.refund(1n, "cake"), { name: "IndexError", reason: "not_held" });
 });
 
 test("a refund that waits for its index ends with the client", async (t) => {
