@@ -1,12 +1,15 @@
 package index_test
 
 import (
+	"context"
 	"fmt"
 	"maps"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -298,6 +301,42 @@ func TestALeaverThatSchema13StillListsIsInDoubtFromItsRemoval(t *testing.T) {
 			w.expect(s, "[1:3]")
 			if got := must(s.client(token).Status(insisting(t.Context()))).Problem; !strings.Contains(got, w.Address(leaver).String()+" with a member_until") {
 				t.Errorf("its problem is %q", got)
+			}
+		})
+	}
+}
+
+func TestAnEditBeforeAnyNodeHasAnsweredCountsAsUnseen(t *testing.T) {
+	for name, c := range map[string]struct {
+		edits []string
+		want  string
+	}{
+		"undated":      {[]string{"STAYER,,\nNEWCOMER,,\n"}, "[]"},
+		"dated":        {[]string{datedSwap}, "[1:1 2:2]"},
+		"half written": {[]string{"STAYER,,\n", "STAYER,,\nLEAVER,,\n"}, "[1:1 1:2]"},
+	} {
+		memnet.Run(t, name, func(t *testing.T) {
+			w := newSwap(t, "STAYER,,\nLEAVER,,\n")
+			var reachable atomic.Bool
+			s := w.start(w.withAcme(stayer), func(c *index.Config) {
+				c.Groups = must(access.OpenGroups(w.folder))
+				c.Nodes.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+					if !reachable.Load() {
+						return nil, net.ErrClosed
+					}
+					return w.memory.DialContext(ctx, network, address)
+				}
+			})
+			for _, lines := range c.edits {
+				w.pass()
+				w.write(lines)
+			}
+			w.pass()
+			reachable.Store(true)
+			w.pass()
+			if w.expect(s, c.want); name == "undated" {
+				w.write(datedSwap)
+				w.expect(s, "[1:1 2:2]")
 			}
 		})
 	}

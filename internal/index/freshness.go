@@ -56,6 +56,9 @@ type freshness struct {
 	ration       ration
 	// started is when the index did. Until a node has been current, a silence counts from then.
 	started time.Time
+	// onFirstAnswer may be nil. It is told where the chain is before the index can count as current.
+	onFirstAnswer func(database.Moment)
+	firstAnswer   sync.Once
 
 	mu       sync.Mutex
 	progress database.Progress
@@ -366,8 +369,12 @@ func (f *freshness) watch(ctx context.Context, nodes *client.Client, node int, n
 				err = fmt.Errorf("%s: %w", name, client.ErrStale)
 			} else if err == nil {
 				origin := nodes.Network().Age() // The database counts on from any ended chain.
-				f.see(sighting{asked, origin + status.AsOf.Seq, origin + status.Locked.Seq})
-				f.notePresent(asked, database.Moment{Locked: origin + status.Locked.Seq, Time: api.TimeOf(status.Slot)})
+				present := database.Moment{Locked: origin + status.Locked.Seq, Time: api.TimeOf(status.Slot)}
+				if f.onFirstAnswer != nil {
+					f.firstAnswer.Do(func() { f.onFirstAnswer(present) })
+				}
+				f.see(sighting{asked, origin + status.AsOf.Seq, present.Locked})
+				f.notePresent(asked, present)
 			}
 			f.update(func() { f.unheard = err })
 			return nil

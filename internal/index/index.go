@@ -102,6 +102,9 @@ func Run(ctx context.Context, config Config) error {
 		config.Backoff = webhook.DefaultBackoff
 	}
 	fresh := &freshness{laggingAfter: cmp.Or(config.LaggingAfter, laggingAfter), started: steadyNow()}
+	if config.Groups != nil {
+		fresh.onFirstAnswer = db.NoteFirstAnswer
+	}
 	metrics := newMetrics(fresh)
 	metrics.MustRegister(config.Collectors...)
 	watchdog := new(wait.Watchdog)

@@ -1,6 +1,7 @@
 package database
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -13,8 +14,10 @@ import (
 type edit struct {
 	account chain.Address
 	kind    editKind
-	// at is the latest moment at which it is known not to have been made yet.
+	// at is the latest moment at which it is known not to have been made yet. It is zero if no node had answered by then.
 	at Moment
+	// noticed is by this host's clock.
+	noticed time.Time
 }
 
 type editKind int
@@ -48,13 +51,18 @@ type loggedGroup struct {
 	unsaved []edit
 }
 
-// NotePresent takes a moment that the chain has reached.
+// NotePresent takes a moment that the chain has reached, or zero if none is known.
 func (db *DB) NotePresent(present Moment) {
 	l := &db.edits
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.see(db.groups.Latest())
-	l.stood = present
+	l.stood = cmp.Or(present, l.stood)
+}
+
+// NoteFirstAnswer is NotePresent for a moment that is known, even if it is zero because the chain has no block yet.
+func (db *DB) NoteFirstAnswer(present Moment) {
+	db.NotePresent(Moment{present.Locked, max(present.Time, 1)})
 }
 
 func (l *editLog) see(set *access.GroupSet) {
@@ -91,16 +99,16 @@ func (g *loggedGroup) become(group *access.Group, at Moment) {
 	g.absent = absent.After(was.Members, group, now)
 	for _, account := range was.Members {
 		if !group.Has(account) {
-			g.unsaved, g.left[account] = append(g.unsaved, edit{account, leaves, at}), true
+			g.unsaved, g.left[account] = append(g.unsaved, edit{account, leaves, at, now}), true
 		}
 	}
 	for _, account := range group.Members {
 		if _, hidden := absent[account]; hidden {
-			g.unsaved = append(g.unsaved, edit{account, returns, joinedAt})
+			g.unsaved = append(g.unsaved, edit{account, returns, joinedAt, now})
 		} else if !was.Has(account) && g.left[account] {
-			g.unsaved = append(g.unsaved, edit{account, joins, joinedAt})
+			g.unsaved = append(g.unsaved, edit{account, joins, joinedAt, now})
 		} else if !was.Has(account) {
-			g.unsaved = append(g.unsaved, edit{account, appears, joinedAt})
+			g.unsaved = append(g.unsaved, edit{account, appears, joinedAt, now})
 		}
 	}
 }

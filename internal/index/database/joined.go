@@ -72,19 +72,23 @@ func (l *memberList) forget(account chain.Address, joined Moment) {
 	}
 }
 
-// replay takes in the edits that this process has seen being made.
+// replay takes in the edits that this process has seen being made. One from before any node's answer has no place on the chain, and leaves a doubt.
 func (l *memberList) replay(edits []edit, now Moment, p *Progress) {
 	for _, e := range edits {
 		s, known, over := l.latest(e.account)
 		removed, isAbsent := l.absent[e.account]
+		unplaced := e.at == (Moment{}) && now != (Moment{})
 		switch {
+		case e.kind == leaves && (!known || over):
+		case e.kind == leaves && unplaced:
+			l.doubtLeaving(e.account, now, upTo(e.noticed, now))
 		case e.kind == leaves:
-			if known && !over {
-				l.end(e.account, stay{joined: s.joined, left: e.at})
-			}
+			l.end(e.account, stay{joined: s.joined, left: e.at})
 		case over && (e.kind == returns || e.kind == appears && (!isAbsent || time.Now().Before(removed))):
 			l.reopen(e.account, s)
 		case known && !over:
+		case unplaced:
+			l.doubtJoining(e.account, now, upTo(e.noticed, now))
 		case p.hasPassed(e.at): // A missing member's payments have been kept in a backlog.
 			l.begin(e.account, now)
 		default:
