@@ -6,8 +6,8 @@ import (
 	"kestrel/chain"
 )
 
-// writingTime is how long a program may pause while it rewrites a group's file.
-const writingTime = time.Minute
+// WritingTime is how long a program may pause while it rewrites a group's file.
+const WritingTime = time.Minute
 
 // Absences are the accounts that a group has just lost, each with the time from which it counts as removed.
 // Until then its line may only be missing because the file is being rewritten. An account that the group never had is no absence, however new the file is.
@@ -22,7 +22,7 @@ func (a Absences) After(members []chain.Address, group *Group, now time.Time) Ab
 	}
 	for account, end := range a {
 		if returned {
-			end = now.Add(writingTime)
+			end = now.Add(WritingTime)
 		}
 		if now.Before(end) && !group.Has(account) {
 			next[account] = end
@@ -30,7 +30,7 @@ func (a Absences) After(members []chain.Address, group *Group, now time.Time) Ab
 	}
 	for _, account := range members {
 		if _, known := a[account]; !known && !group.Has(account) {
-			next[account] = now.Add(writingTime)
+			next[account] = now.Add(WritingTime)
 		}
 	}
 	return next

@@ -341,3 +341,26 @@ func TestAnEditBeforeAnyNodeHasAnsweredCountsAsUnseen(t *testing.T) {
 		})
 	}
 }
+
+func TestARestartDoesNotReviveALeaver(t *testing.T) {
+	for name, c := range map[string]struct {
+		down       time.Duration
+		line, want string
+	}{
+		"long gone":   {2 * time.Minute, "LEAVER,,\n", "[1:3 1:5]"},
+		"dated":       {0, "LEAVER,AT,\n", "[1:3 1:5]"},
+		"only hidden": {0, "LEAVER,,\n", "[1:3 1:4 1:5]"},
+	} {
+		memnet.Run(t, name, func(t *testing.T) {
+			w := leave(t)
+			time.Sleep(c.down)
+			w.pass()
+			s := w.startIndex()
+			w.at = time.Now().Format(time.RFC3339)
+			w.write("STAYER,,\n" + c.line)
+			w.pass()
+			w.pass(w.Purchase(0, leaver, 5))
+			w.expect(s, c.want)
+		})
+	}
+}

@@ -281,7 +281,7 @@ func (f *freshness) latestPast() database.Moment {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	later := steadyNow().Sub(f.answeredAt) - 2*chain.SlotDuration
-	if f.answeredAt.IsZero() || later <= 0 {
+	if f.present.Time == 0 || later <= 0 { // No answer, or no block, has given a time to count from.
 		return f.present
 	}
 	return database.MomentAt(f.present.Time + api.Timestamp(later.Milliseconds()))

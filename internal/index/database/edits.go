@@ -60,9 +60,12 @@ func (db *DB) NotePresent(present Moment) {
 	l.stood = cmp.Or(present, l.stood)
 }
 
+// beforeAnyBlock stands for the time of a chain that has none yet. No span can be measured from it.
+const beforeAnyBlock = 1
+
 // NoteFirstAnswer is NotePresent for a moment that is known, even if it is zero because the chain has no block yet.
 func (db *DB) NoteFirstAnswer(present Moment) {
-	db.NotePresent(Moment{present.Locked, max(present.Time, 1)})
+	db.NotePresent(Moment{present.Locked, max(present.Time, beforeAnyBlock)})
 }
 
 func (l *editLog) see(set *access.GroupSet) {

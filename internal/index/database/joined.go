@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/access"
 )
@@ -73,10 +74,9 @@ func (l *memberList) forget(account chain.Address, joined Moment) {
 }
 
 // replay takes in the edits that this process has seen being made. One from before any node's answer has no place on the chain, and leaves a doubt.
-func (l *memberList) replay(edits []edit, now Moment, p *Progress) {
+func (l *memberList) replay(edits []edit, group *access.Group, now Moment, p *Progress) {
 	for _, e := range edits {
 		s, known, over := l.latest(e.account)
-		removed, isAbsent := l.absent[e.account]
 		unplaced := e.at == (Moment{}) && now != (Moment{})
 		switch {
 		case e.kind == leaves && (!known || over):
@@ -84,7 +84,7 @@ func (l *memberList) replay(edits []edit, now Moment, p *Progress) {
 			l.doubtLeaving(e.account, now, upTo(e.noticed, now))
 		case e.kind == leaves:
 			l.end(e.account, stay{joined: s.joined, left: e.at})
-		case over && (e.kind == returns || e.kind == appears && (!isAbsent || time.Now().Before(removed))):
+		case over && (e.kind == returns || e.kind == appears && l.wasOnlyHidden(e, s, group)):
 			l.reopen(e.account, s)
 		case known && !over:
 		case unplaced:
@@ -95,6 +95,25 @@ func (l *memberList) replay(edits []edit, now Moment, p *Progress) {
 			l.begin(e.account, e.at)
 		}
 	}
+}
+
+// wasOnlyHidden reports whether an account appears so soon after a stay that its file may have been half written, and no line says otherwise.
+// That goes by the stay's saved end, since the absences begin again at each start.
+func (l *memberList) wasOnlyHidden(e edit, s stay, group *access.Group) bool {
+	if removed, isAbsent := l.absent[e.account]; isAbsent && !time.Now().Before(removed) {
+		return false
+	}
+	missed := s.left.Time
+	for _, later := range l.ended[e.account] {
+		if later.doubt == leftUnseen && later.joined == s.left {
+			missed = later.left.Time
+		}
+	}
+	back := cmp.Or(e.at.Time, api.Timestamp(e.noticed.UnixMilli()))
+	soon := back.Time().Sub(missed.Time()) < access.WritingTime || missed <= beforeAnyBlock
+	return soon && (group == nil || !slices.ContainsFunc(group.Stays, func(line access.Stay) bool {
+		return line.Account == e.account && justBefore(line.Since).Time > s.left.Time
+	}))
 }
 
 // reopen is for a member that was only hidden, and so has not left at all.
@@ -270,7 +289,7 @@ func (a *audience) followGroup(ctx context.Context, tx transaction, before *audi
 		now = fault
 	}
 	group, sound := a.groups.Find(name)
-	list.replay(a.edits[name], now, p)
+	list.replay(a.edits[name], group, now, p)
 	list.settleDoubts(group)
 	if list.applyDates(group); !list.compared && sound && begun && now != (Moment{}) {
 		whole, err := wholeUntil(ctx, tx, name, now, &p.Numbering)
