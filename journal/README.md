@@ -47,6 +47,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: co
 ## State
 
 - **Open:** [Proofs of absence](proofs-of-absence.md). Each closed second and the paid links are tries of fingerprints under the state root, so one page proves a no.
+- **Open:** [What version 6 needs](version-6.md). The rules that would make a freeze, a stop and a key's limits bind a validator that lies, and what each breaks. Not built.
 - [Account keys](account-keys.md). A payment without authority is void, the header commits to signers, and only what gives authority names a version.
 - [Administrative acts travel as payments](administrative-acts.md). An act travels as a payment and names the version that it changes; a reserve bounds new accounts.
 - [Dropping bodies, archives, and verifying a range](archives.md). Validators may drop signed payments, a read node can keep them, and `verify` starts from ledgers that are kept along the way.
@@ -142,7 +143,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: co
 
 - **Open:** [Backing off a thin link](backing-off-a-thin-link.md). Validators behind a thin link ask for no sub-blocks, its read nodes keep to one stream, and its shops come home.
 - **Open:** [Mending the brakes](mending-the-brakes.md). Crowds after a halt or a rush are spread and paced. Small MTUs and floods of questions get fewer payments refused. For longer routes and slow syncs that is unproven.
-- **Open:** [Refusals and lost replies on slow hosts](refusals-on-slow-hosts.md). A node that is not current leaves a key to execution. A slow validator's own backlog does not shut its window. A wallet hears of a forwarded send before it gives its node up.
+- **Open:** [Refusals and lost replies on slow hosts](refusals-on-slow-hosts.md). A slow validator's own backlog does not shut its window. A wallet hears of a forwarded send before it gives its node up.
 - **Open:** [What stolen time did on hosts, and what it did not](stolen-hosts.md). Why cards collapsed on hosts; choosing a successor by how fast it follows; short steps for a slow loop.
 - **Open:** [Tracing the misses on full links](tracing-full-links.md). Why the simulator misses promises on full links, seed by seed.
 - **Open:** [Tracing the drops in an overload](tracing-overload-drops.md). Two causes of accepted payments that an overload dropped.
@@ -209,6 +210,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: co
 
 ## Testing
 
+- **Open:** [Taking the luck out of the tests](luck-in-the-tests.md). Tests on the real clock run in a quieter stage, and the simulator's claims are put to several seeds.
 - **Open:** [Simulating rarer faults](simulating-rarer-faults.md). Six more weathers, what the judge had to learn for them, and what fresh seeds found.
 - [Attacking a devnet](attack-review.md). An independent attack on the API, the relay, the peer port and the page.
 - [Attacking the proofs of epochs](attacking-epochs.md). What a stranger could do with the unsigned parts of an epoch's proof, and who is in office after a restart.
@@ -227,7 +229,6 @@ A new entry begins with its title, an empty line, and a line such as `> Area: co
 - [Tests that fail now and then](intermittent-tests.md). Sixty thousand runs of the tests, and the bugs behind their rare failures.
 - [A load generator that does not feed the overload](load-under-overload.md). A load generator that does not feed the overload.
 - [Purchases that the load generators lost](lost-purchases.md). The purchases that ended unanswered or dropped were lost by the load generators, and not by the nodes.
-- [Taking the luck out of the tests](luck-in-the-tests.md). Tests on the real clock run in a quieter stage, and the simulator's claims are put to several seeds.
 - [Maps, squeezed regions, and clients that are somewhere](maps-and-squeezed-links.md). Uneven maps, one thin link for a whole region, and clients that pay for their distance.
 - [Measuring a purchase's wait](measuring-waits.md). What a wait is, and on whose clock.
 - [Model checking old disks and epochs](model-checking.md). Rejoining and the change of epoch in spin, and what had to be left out for it to finish.

@@ -1,6 +1,6 @@
 # Landing work that was written before 0.4.0 was fixed
 
-> Area: tests. What had to go so that 43d903e4 stays readable and upgradable, and what the first fixes after it cost.
+> Area: releases. What had to go so that 43d903e4 stays readable and upgradable, and what the first fixes after it cost.
 
 **The problem.** A large body of fixes and features had been written while version 5 could still change. Then 43d903e4 became the release 0.4.0. Its tests could not show the harm: they had regenerated the stored folder, and upgraded only from 0.3.0.
 

@@ -12,6 +12,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 
 - **Open:** [`resume --first` began a chain again, however old it was](first-start-never-expires.md).
 - **Open:** [A fork halted only the side that had been restarted](fork-with-a-restart-halts-only-one-side.md).
+- **Open:** [Two procedures of the manual ended sealing for good](procedures-end-sealing.md).
 - **Open:** [A second successor could be signed](two-successors-double-the-money.md).
 - **Open:** [A wrong epoch in `resume` begins a second chain](wrong-epoch-begins-a-second-chain.md).
 - [An abandoned archive took its branch back from its bucket](abandoned-archive-refills-its-branch.md).
@@ -104,7 +105,6 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [A restart that had been overruled still began when a validator lost its disk](overruled-restart-captures-empty-disk.md).
 - [A sub-block of an overruled restart entered the chain that had overruled it](overruled-restarts-sub-block-enters-the-chain.md).
 - [A late restart began because its only validator was frozen while it waited for calls](paused-holder-begins-a-late-restart.md).
-- [Two procedures of the manual ended sealing for good](procedures-end-sealing.md).
 - [The draft of a waiver counted only the first node's votes](read-node-drafts-a-waiver-of-no-votes.md).
 - [The validators halted on a fork, and their read nodes did not](read-nodes-do-not-halt-if-both-sides-changed.md).
 - [A record on a read-only volume vouched for a backup of an ended epoch](read-only-record-vouches-for-a-backup.md).
@@ -152,10 +152,12 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 
 ## Halts
 
+- **Open:** [A former key's records spoil a new key's anchor](former-keys-records-spoil-a-new-anchor.md).
 - **Open:** [An old disk's guess cost a sound validator its proof, and the chain waited](old-disks-guess-costs-a-proof.md).
 - **Open:** [The proofs of epochs outgrew the relay's message, and no new read node could follow](proofs-of-epochs-outgrow-the-relay.md).
 - **Open:** [Sealing ends for good if a dead validator is removed while another is on a new host](removing-a-dead-validator-ends-sealing.md).
 - [A full partial block was too large for its readers](a-full-partial-block-outgrew-its-readers.md).
+- [A sliced node chose the wrong parent, and counted one that refused it](a-sliced-node-chose-the-wrong-parent.md).
 - [One typo kept every node down after a power cut](a-typo-kept-every-node-down.md).
 - [A proposer whose own link was full kept its turn, and dropped the other lanes' payments](choked-proposer-names-itself.md).
 - [One late pulse from a choked proposer slowed the next failovers](choked-proposer-stalls-chain.md).
@@ -199,7 +201,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [A late key still halted the chain if the validator was restarted for it](late-key-and-restart-halts.md).
 - [A key that came a moment late cost a validator its proof, and one crash then halted the chain](late-key-then-crash-halts.md).
 - [A late status from an ended process made a sound disk count as an old copy](late-status-supersedes-a-sound-disk.md).
-- [What a host had left behind spoiled a new anchor, and blocked the ways back and forward](leftovers-on-a-host.md).
+- [What a host had left behind blocked the ways back and forward](leftovers-on-a-host.md).
 - [A read node of the losing side kept a settled chain from resuming](losing-read-node-stops-a-settled-chain.md).
 - [A majority stood still while its laggard waited for an answer that had been lost](lost-answer-halts-catching-up.md).
 - [A majority that ran across a cut link never resumed after a restart](majority-across-a-cut-link-never-resumes.md).
@@ -393,6 +395,9 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 
 ## Ledger
 
+- **Open:** [A hold with a late deadline wrote no fence](holds-late-deadline-writes-no-fence.md).
+- **Open:** [Records tied up money beyond a freeze, or a key's rights](records-tie-up-money-beyond-a-freeze-or-a-key.md).
+- **Open:** [A stopped account's key changed homes](stopped-accounts-key-changes-homes.md).
 - [A request is paid twice across the switch to version 3](a-request-is-paid-twice-across-the-switch.md).
 - [A revocation made an earlier authorization good](authorization-for-a-version-to-come.md).
 - [A held-up authorization undid a revocation](held-up-authorization-undoes-a-revocation.md).
@@ -411,6 +416,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [A revoked key's guardian took the account](revoked-keys-guardian-takes-the-account.md).
 - [After 64 rotations of the owner key, no manager could add a key](rotations-disable-every-manager-key.md).
 - [A thief's rotations pushed the stolen key out of an origin](rotations-let-a-thiefs-keys-stay.md).
+- [A seizure that named no payment let it go back twice](unnamed-seizure-lets-a-payment-go-back-twice.md).
 - [A stolen key that had revoked itself left the thief a key and a guardian](vanished-key-leaves-grandchildren.md).
 
 ## Answers
@@ -460,6 +466,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [A node refused a transfer that it had passed on itself](eth-repeat-refused-while-an-unanswered-send-executes.md).
 - [A refused repeat made the node give up an accepted transfer](eth-repeat-that-hangs-up-loses-the-transfer.md).
 - [The zero address had a balance at old blocks](eth-zero-address-balance.md).
+- [An Ethereum transfer executed in a retired version](ethereum-transfer-executes-in-a-retired-version.md).
 - [At a rate of 500 or less, ethers could never send](ethers-can-never-send-at-a-modest-rate.md).
 - [`eth_sendRawTransactionSync` said "try again" of a transfer that had executed](executed-transfer-answered-as-busy.md).
 - [An expired certificate replaced a good one](expired-certificate-replaces-a-good-one.md).
@@ -536,7 +543,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 
 ## Clients
 
-- **Open:** [A dry run stated a node's word as fact](a-dry-run-stated-a-nodes-word-as-fact.md).
+- **Open:** [A node chose the rules that a client went by](a-node-chose-the-clients-rules.md).
 - **Open:** [A name's frozen first address won every race](frozen-address-wins-every-race.md).
 - **Open:** [A payout paid again under another form of its id](payout-id-from-another-machine-pays-again.md).
 - [A backlog's age left out a halt](a-backlogs-age-left-out-a-halt.md).
@@ -548,12 +555,12 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [A denial hid an expiry](a-denial-hid-an-expiry.md).
 - [A denial read like a no, and a denied use of a code could not be called off](a-denial-misled-and-could-not-be-called-off.md).
 - [A dry run miscounted its witnesses](a-dry-run-miscounted-its-witnesses.md).
+- [A dry run stated a node's word as fact](a-dry-run-stated-a-nodes-word-as-fact.md).
 - [A false position stopped a subscription for good](a-false-position-ended-a-subscription.md).
 - [A gate took one attempt's fate for the request's](a-gate-took-an-attempt-for-its-request.md).
 - [A link's decline takes 23 s, and its prompt had only 20](a-links-decline-took-23-seconds.md).
 - [A lock's cursor hid an omitted event](a-lock-hid-an-omitted-event.md).
 - [A node can hide a freeze beside a proven balance](a-node-can-hide-a-freeze.md).
-- [A node chose the rules that a client went by](a-node-chose-the-clients-rules.md).
 - [A node's answer switched one of the SDK's checks off](a-nodes-answer-switched-a-check-off.md).
 - [A page could not read the index's time](a-page-could-not-read-the-indexs-time.md).
 - [A payout overlooked the reserve that its account already keeps](a-payout-overlooked-the-reserve-that-its-account-keeps.md).
@@ -577,6 +584,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [One attempt's fate was taken for its request's](an-attempt-was-taken-for-its-request.md).
 - [An expiry rested on one node's word](an-expiry-rested-on-one-node.md).
 - [An offline attempt expired with its link](an-offline-attempt-expired-with-its-link.md).
+- [An old decline passed for a request's no](an-old-decline-passed-for-a-requests-no.md).
 - [An old program paid a saved split again](an-old-program-paid-a-saved-split-again.md).
 - [An unproven hold refused a capture that was made](an-unproven-hold-refused-a-made-capture.md).
 - [After a forced restart, an archive could not prove its earlier receipts](archive-receipts-unprovable-after-a-forced-restart.md).
@@ -598,11 +606,13 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [The manual's advice for ethers 6 could end the app's process](ethers-nonce-manager-ends-the-process.md).
 - [The example shops owed refunds that could not be made](example-shops-owe-what-cannot-be-refunded.md).
 - [The example shops and the tutorial overlooked a part of a split](examples-overlook-a-part-of-a-split.md).
+- [A false stamp outlived its refusal](false-stamp-outlives-its-refusal.md).
 - [One large event stopped a subscriber for good](follow-hops-for-ever-at-a-large-event.md).
 - [Go's hedges cancelled their own connection to the only live node](go-hedges-cancel-their-own-dials.md).
 - [Go's Pay charged a customer who had cancelled](go-pay-sends-after-its-context-ended.md).
 - [A frozen node held every new purchase for 1.5 s](go-taps-wait-for-a-frozen-node.md).
 - [A restart that never began stopped wallets](half-sent-restart-stops-wallets-that-list-its-holder.md).
+- [The SDK's limit for a hedge grew without end](hedge-limit-grows-without-end.md).
 - [A hogged token hid a restart](hogged-token-hides-a-restart.md).
 - [An `Index` with two keys read only the first one's holds](index-with-two-keys-reads-only-the-firsts-holds.md).
 - [The Java till gave up too soon](java-till-gives-up-too-soon.md).
@@ -659,6 +669,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [The example wallet could never pay again](passkey-wallet-can-never-pay-again.md).
 - [The example wallet finished a payment twice](passkey-wallet-finishes-a-payment-twice.md).
 - [A patient subscriber starved beside a silent node](patient-subscriber-starves-beside-a-silent-node.md).
+- [`kestrel pay` took a saved attempt's expiry for its request's](pay-command-took-a-saved-attempt-for-its-request.md).
 - [kestrel pay died of a closed pipe after paying](pay-dies-of-a-closed-pipe.md).
 - [A payout believed a node that withheld every proof](payout-believes-a-node-that-withholds-the-proof.md).
 - [A payout called a paid row unpaid](payout-calls-a-paid-row-unpaid.md).
@@ -676,11 +687,13 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [A repeated capture was called expired, although it had been made](repeated-capture-is-called-expired.md).
 - [A capture with `keepOpen: null` could not be repeated](repeated-capture-is-refused-if-keep-open-is-null.md).
 - [A repeated refund or capture at `sealed` stayed undecided](repeated-sealed-refund-stays-undecided.md).
+- [One node held a payer with a provisional receipt](replayed-receipt-holds-a-payer.md).
 - [A refund blamed an index that lacked nothing](replayed-refund-blames-the-index.md).
 - [After a halt, a paid request was called pruned at a node that held its minute](request-wait-overshoots-after-a-halt.md).
 - [After a forced restart, a subscriber keeps leaving an idle node for a busy one](reserve-lures-a-subscriber-to-a-busy-node.md).
 - [A subscription skipped payments that a node in reach still had](reset-though-a-node-has-the-history.md).
 - [A restarted till hid a revocation](restarted-till-hides-a-revocation.md).
+- [A restarted till revoked a locked payment](restarted-till-revokes-a-lock.md).
 - [After one revoked tap, a till ignored another payer's final payment](revoked-payer-blinds-a-request-wait.md).
 - [A saved hold passed for a plain payment](saved-hold-passed-for-a-payment.md).
 - [The SDK's unread events exhausted its heap](sdk-backlog-exhausts-the-heap.md).
@@ -709,6 +722,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [A subscriber stayed with a node whose link was too slow](subscriber-stays-behind-a-congested-node.md).
 - [A subscriber stayed with a node whose events were all a little late](subscriber-stays-behind-a-mildly-congested-node.md).
 - [`kestrel tap` misreported and dropped taps](tap-command-misreports-its-taps.md).
+- [Of two sliced nodes that differed, the last one won a poll](the-last-of-two-sliced-nodes-won-a-poll.md).
 - [The README's wallet forgot a scan that could pay, and kept one that could never be settled](the-readmes-wallet-forgot-or-kept-the-wrong-scan.md).
 - [The devnet's till used an order number twice](till-repeats-order-numbers.md).
 - [A till's store lost taps and their news](tills-store-loses-taps.md).
@@ -735,15 +749,20 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - **Open:** [An index 440 ms from its node called itself stale](known-far-index-is-stale.md).
 - **Open:** [A halt holds all webhooks, also retries that are due](known-halt-holds-webhooks.md).
 - **Open:** [After a silence and a gap, one dead node held the pending webhooks](known-silence-and-gap-hold-webhooks.md).
+- **Open:** [Refunded transfers blocked a purchase's refund, and a new index cannot refund some sales](refunded-transfers-blocked-a-purchases-refund.md).
 - [A mere claim counted as a refund, and a refunded fee as earned, where an index lacked the sale](a-claim-counted-as-a-refund-where-the-sale-was-missing.md).
+- [An index that started with a faulty group denied that group's payments](a-faulty-group-made-the-index-deny-a-payment.md).
 - [After a failover from a hung PostgreSQL primary, the index stood still for over a minute](a-hung-primary-stopped-the-index.md).
 - [A member that was back after a stop was told of its time away](a-member-back-after-a-stop-was-told-its-absence.md).
+- [A member that came back just after a restart brought its group all its sales from while it was away](a-restart-revived-a-leaver.md).
 - [Some restores asked nobody to recheck](a-restore-asked-nobody-to-recheck.md).
 - [Commands passed on a stale index's "no such thing"](a-stale-indexs-no-was-passed-on.md).
 - [One account in many groups stopped the books of all](account-in-many-groups-stops-the-books.md).
 - [A sealed history failed while sealing was paused](all-history-fails-while-sealing-is-paused.md).
+- [An edit of a group that the index saw before any node had answered lost and leaked webhooks](an-edit-before-the-first-answer-was-misdated.md).
 - [An index of some accounts left issues out of a bank's position](an-index-of-some-accounts-left-issues-out-of-a-position.md).
 - [An undated edit of a group stopped the whole index, and some messages went by the present members](an-undated-edit-stopped-the-index.md).
+- [After an upgrade from 0.4.0, a group was told of sales that a leaver made after it left](an-upgrade-told-a-group-of-a-leavers-sales.md).
 - [A backup from before an upgrade stopped the index](backup-from-before-an-upgrade-stops-the-index.md).
 - [A backup from before the upgrade resumed a withdrawn token's endpoint](backup-from-before-the-upgrade-resumes-an-endpoint.md).
 - [Old events from a buffer confirmed rows that had been undone](buffered-events-confirm-undone-rows.md).
@@ -820,7 +839,6 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [An endpoint that was added again with a token went on after the token's withdrawal](readded-endpoint-still-leaks-after-withdrawal.md).
 - [A rebuilt index resumed an endpoint whose token was withdrawn](rebuilt-index-resumes-a-withdrawn-endpoint.md).
 - [A refund was refused for good where the index merely could not know](refund-refused-behind-two-indexes.md).
-- [Refunded transfers blocked a purchase's refund, and a new index cannot refund some sales](refunded-transfers-blocked-a-purchases-refund.md).
 - [A trickle of refunds made an index fall behind for good](refunds-stall-an-index-with-a-distant-database.md).
 - [One shop's replay stalled the index](replay-stalls-index.md).
 - [In a successor, `request.paid` gave a wrong block and seq](request-paid-has-a-wrong-block-in-a-successor.md).
@@ -851,6 +869,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [A guardian's stops could hold up the webhook about its recovery](stops-bury-a-recoverys-webhook.md).
 - [Adopting a successor cancelled true `request.paid` and `request.expired` messages for good](successor-cancels-the-end-of-a-request.md).
 - [In a successor, a statement from a node lacked the ended chain](successors-statement-leaves-out-the-past.md).
+- [The pages called a cancelled request expired, and misnamed other things](the-pages-misnamed-cancellations-and-more.md).
 - [Two issuers of one bank had wrong positions](two-issuers-of-one-bank-had-wrong-positions.md).
 - [An upgraded index vouched for payments that a restart had undone](upgraded-index-forgets-its-conflict.md).
 - [A query that had waited called a stale index current](waiting-query-calls-the-index-current.md).
@@ -884,6 +903,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [The time of forged sends revealed a key's budget](forged-sends-reveal-a-keys-budget.md).
 - [Four addresses denied everybody a page of the index](four-addresses-deny-every-page.md).
 - [A restart that never began could stop the chain once that had reached its epoch](held-back-restart-stops-a-chain-that-reached-its-epoch.md).
+- [One caller who kept hanging up filled both hubs' room for waits](hung-up-waits-filled-both-hubs.md).
 - [A stranger's idle calls kept empty disks from fetching](idle-callers-keep-empty-disks-from-fetching.md).
 - [Idle connections made validators exit for want of files](idle-connections-kill-node-by-file-limit.md).
 - [A full node closes a WebSocket in use, and keeps idle connections](idled-flag-evicts-a-live-websocket.md).
@@ -893,6 +913,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [Two addresses held every connection](known-two-addresses-hold-every-connection.md).
 - [A request of 1 MiB cost one call](large-requests-cost-one-call.md).
 - [A refusal stated a private balance](listed-payee-key-reads-private-balance.md).
+- [Long refunds passed the limit on bytes](long-refunds-pass-the-limit-on-bytes.md).
 - [Any neighbour could stop a read node with a restart that was held back](lying-neighbour-gives-a-read-node-a-held-back-restart.md).
 - [A nested genesis cost a node 350 MiB](nested-genesis-costs-350-mib.md).
 - [After one burst over its rate, a source's batches hung for minutes](one-burst-freezes-a-token-for-minutes.md).
@@ -920,6 +941,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [One caller's slow scans held up every query](slow-scans-hold-up-every-query.md).
 - [Many small strangers still shut out a proxy that had a token](small-strangers-still-shut-out-a-proxy.md).
 - [A token for two connections held them all](small-token-holds-every-connection.md).
+- [A stale node let a stranger sign in another's name](stale-node-lets-a-stranger-sign-for-a-victim.md).
 - [A payer's text became a formula in a statement](statement-formula-after-a-semicolon.md).
 - [One stranger kept tills from hearing of their gap](stranger-hides-a-gap.md).
 - [Anyone could stop a running chain with a restart that was held back](stranger-replays-a-held-back-restart.md).
