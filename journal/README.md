@@ -253,6 +253,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: co
 
 - **Open:** [Version 4 of the protocol](version-4.md). The rules of the ledger that version 4 mends, and those that it leaves.
 - [Keys in an HSM](keys-in-an-hsm.md). PKCS #11 for programs that are linked statically.
+- [Landing work that was written before 0.4.0 was fixed](landing-after-0.4.md). What had to go so that 43d903e4 stays readable and upgradable, and what the first fixes after it cost.
 - [Settings that are off by default](off-by-default.md). Why four settings that have no entry of their own are off.
 - [Real upgrades, and one table of versions](real-upgrades.md). Testing an upgrade with the previous release's own programs.
 - [Refusing the programs of 0.1.0](refusing-old-programs.md). Why version 3 refuses the programs of 0.1.0, and which it cannot recognize.
