@@ -40,10 +40,13 @@ func TestNoCommandTakesASlicedNodeForOneWithALedger(t *testing.T) {
 			t.Fatal(err)
 		}
 		time.Sleep(3 * time.Second)
-		behind := w.NewNode(replica.Options{})
-		w.BetweenSteps(func() { behind.Follow(w.Nodes[0].Node) })
-		old, url := w.Serve(behind, rpc.Limits{}), "http://"+listener.Addr().String()
-		old.SetHealth(true, true)
+		var old *rpctest.Node
+		w.BetweenSteps(func() {
+			old = w.Serve(w.NewNode(replica.Options{}), rpc.Limits{})
+			old.Follow(w.Nodes[0].Node)
+			old.SetHealth(true, true)
+		})
+		url := "http://" + listener.Addr().String()
 		time.Sleep(3 * time.Second)
 		compare := func(exit int, want string, urls ...string) {
 			w.expectOf([]string{"compare", "--genesis", dir + "/genesis", "--node", strings.Join(urls, ",")}, exit, want)
