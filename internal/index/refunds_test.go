@@ -332,7 +332,6 @@ func TestAnIndexThatHasSkippedThePastCountsProvenRefundsAndRefundsLaterSales(t *
 		c.source, c.conflictFile = c.source+"2", c.conflictFile+"2"
 		c.open(func(config *index.Config) { config.SkipPast = true })
 		late := c.index
-		time.Sleep(2 * time.Second) // A sale that expires with one whose refund it has skipped shares that one's book.
 		c.fails("where this index begins")(c.refund(c.AccountKeys[1], skipped, 1, "cake"))
 		for key, proves := range map[client.Signer]bool{c.AccountKeys[1]: false, c.till(chain.MayRefund): true} {
 			c.index = whole
@@ -341,9 +340,43 @@ func TestAnIndexThatHasSkippedThePastCountsProvenRefundsAndRefundsLaterSales(t *
 				t.Errorf("the refund of a skipped payment, with a proof: %v, counts otherwise", proves)
 			}
 		}
-		for i := range 6 { // Either index goes on where the other has left off.
+		time.Sleep(2 * time.Minute) // Until then a sale may share its book with refunds that the index has skipped.
+		for i := range 6 {          // Either index goes on where the other has left off.
 			c.index = []*client.Index{late, whole}[i%2]
 			c.gives(1)(c.refund(c.AccountKeys[1], c.sell(1), 0, ""))
+		}
+	})
+}
+
+// A book is named after an expiry, so one that was begun just before the index looks younger than that.
+func TestAnIndexLeavesABookThatWasBegunJustBeforeIt(t *testing.T) {
+	atCounter(t, chain.LatestProtocol, func(c *counter) {
+		refund := func(sale chain.ID, item int) chain.RefundBook {
+			receipt := must(c.refund(c.AccountKeys[1], sale, 1, fmt.Sprint("item ", item)))
+			swap, _ := receipt.RefundSwap()
+			return swap.Book
+		}
+		crowded, whole := c.sell(10), c.index
+		for item := range 4 {
+			refund(crowded, item)
+		}
+		time.Sleep(time.Second)
+		var purchase client.Purchase
+		for purchase.Amount == 0 || chain.FirstRefundBook.TreeOf(purchase.ID()) != chain.FirstRefundBook.TreeOf(crowded) {
+			purchase = must(c.kestrel.Prepare(client.Order{Payer: c.Address(0), Payee: c.Address(1), Amount: 2}))
+		}
+		next := must(c.kestrel.Pay(c.ctx, c.AccountKeys[0], purchase, chain.Locked)).ID
+		second := refund(next, 0)
+		time.Sleep(time.Second)
+		c.source, c.conflictFile = c.source+"2", c.conflictFile+"2"
+		c.open(func(config *index.Config) { config.SkipPast = true })
+		late := c.index
+		c.index = whole
+		refund(next, 1)
+		c.index = late
+		time.Sleep(2 * time.Minute)
+		if book := refund(c.sell(1), 0); second == chain.FirstRefundBook || book == second {
+			t.Errorf("it refunds in the book %v, and has missed a refund in %v", book, second)
 		}
 	})
 }

@@ -750,6 +750,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - **Open:** [A halt holds all webhooks, also retries that are due](known-halt-holds-webhooks.md).
 - **Open:** [After a silence and a gap, one dead node held the pending webhooks](known-silence-and-gap-hold-webhooks.md).
 - **Open:** [Refunded transfers blocked a purchase's refund, and a new index cannot refund some sales](refunded-transfers-blocked-a-purchases-refund.md).
+- [A book of refunds looked younger than the index](a-book-looked-younger-than-the-index.md).
 - [A mere claim counted as a refund, and a refunded fee as earned, where an index lacked the sale](a-claim-counted-as-a-refund-where-the-sale-was-missing.md).
 - [An index that started with a faulty group denied that group's payments](a-faulty-group-made-the-index-deny-a-payment.md).
 - [After a failover from a hung PostgreSQL primary, the index stood still for over a minute](a-hung-primary-stopped-the-index.md).

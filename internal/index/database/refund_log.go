@@ -80,11 +80,13 @@ func (l refundLog) bookOf(ctx context.Context, expiry chain.Expiry) (chain.Refun
 // nextBook returns a book to begin for a payment with this expiry, if the present one is crowded or older than the index, and the ledger allows it.
 func (l refundLog) nextBook(ctx context.Context, present chain.RefundBook, tree []loggedRefund, expiry chain.Expiry) (next chain.RefundBook, begins bool, _ error) {
 	next.Bits = present.Bits
+	// Any refund that the index has missed was of a payment that expires before this, and so may be in any book that begins before it.
+	unmissed := chain.ExpiryAt(l.Began.Time().Add(2 * (chain.MaxLifetime + time.Second)))
 	switch n := len(tree); {
 	case expiry == chain.Never:
 		return next, false, nil
-	case l.Began != 0 && present.From.Time().Before(l.Began.Time()): // Any refund that the index has missed was of a payment that expires before this.
-		next.From = min(expiry, chain.ExpiryAt(l.Began.Time().Add(2*(chain.MaxLifetime+time.Second))))
+	case l.Began != 0 && (present.From.Time().Before(l.Began.Time()) || present.From < unmissed && unmissed <= expiry):
+		next.From = min(expiry, unmissed)
 	case present.Bits < chain.MaxRefundBits && (n >= crowdedTree || n >= crowdedRefunds && tree[n-crowdedRefunds].position.seq()+crowdedPartials > l.before.seq()):
 		next = chain.RefundBook{From: present.From + 1, Bits: min(present.Bits+moreBits, chain.MaxRefundBits)} // It may have had only transfers, which have no expiry.
 	default:
