@@ -357,7 +357,7 @@ func TestANewcomerIsToldNothingEarlierBesideAMemberThatComesBack(t *testing.T) {
 		must(0, s.catchUp().stop())
 
 		s = f.start(f.withLongMembers(restaurant, 3))
-		s.heardInOrder(acme, 2)
+		s.heardInOrder(acme, 3) // One more than is due, so that a wrong message has time to come.
 		s.expectPerMember(acme, fmt.Sprintf("map[%d:[sent] 3:[received]]", restaurant))
 	})
 }

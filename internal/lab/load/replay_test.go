@@ -297,7 +297,7 @@ func (r *replay) take() (subs []*chain.SubBlock, prepared []replica.Prepared) {
 	defer r.mu.Unlock()
 	all, size := append(r.planned, r.pool...), 0 //nolint:gocritic // The plan grows in place.
 	for _, pooled := range all {
-		if size += len(pooled.sub.Payments); size > chain.MaxPartialPayments {
+		if size += len(pooled.sub.Payments); size > chain.ProposedPayments {
 			break
 		}
 		subs, prepared = append(subs, pooled.sub), append(prepared, pooled.prepared)

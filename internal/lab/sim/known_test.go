@@ -161,10 +161,12 @@ func TestLinksThatBeginToLoseLargePacketsDropNoPayment(t *testing.T) {
 
 func TestKnownIssueUplinksThatAllFillMakeVerdictsLate(t *testing.T) {
 	missesOf := amongFive(t, func(h *host, _ []*host) { h.up.limit(0.4) })
-	expectInSomeSeed(t, "accepted payments are dropped, or their verdicts are late", func(seed uint64) bool {
+	shown := 0
+	for seed := uint64(1); seed <= 3; seed++ { // Each must be safe and recover, also once the symptom has shown.
 		m := missesOf(seed)
-		return m[Dropped]+m[LateVerdict] > 0
-	})
+		shown += m[Dropped] + m[LateVerdict]
+	}
+	knownissue.Expect(t, "accepted payments are dropped, or their verdicts are late", shown > 0)
 }
 
 func TestWhatBrakingCannotHelpGetsHardlyAPaymentRefused(t *testing.T) {

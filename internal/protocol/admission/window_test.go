@@ -392,3 +392,10 @@ func TestALaneHasNoBurstToSpendOnLinksThatHaveJustFilled(t *testing.T) {
 		t.Errorf("it admitted %d at once", admitted)
 	}
 }
+
+func TestKnownIssueAValidatorThatTheLoadLeavesBehindSaysCutOff(t *testing.T) {
+	var l Limiter
+	l.Observe(time.Minute, health.Load{OwnBacklog: 2 * time.Second, Throughput: capacity}, false)
+	refusal, _ := l.Decide(time.Minute, Request{})
+	knownissue.Expect(t, "a send is refused as cut_off without a fault", refusal != nil && refusal.Code == api.CodeCutOff)
+}
