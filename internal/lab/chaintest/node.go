@@ -35,7 +35,7 @@ func (n *Node) Restart() {
 	n.Writer = must(replica.Open(n.network.Genesis, n.Store, n.Options))
 }
 
-// Settle does all deferred work, commits, and saves a checkpoint if one is ready.
+// Settle does all deferred work, commits, and saves a checkpoint and an increment if they are ready.
 func (n *Node) Settle() {
 	for more := true; more; {
 		more = n.Work()
@@ -43,6 +43,9 @@ func (n *Node) Settle() {
 	n.Store.Commit()
 	if checkpoint := n.Checkpoint(); checkpoint != nil {
 		check(checkpoint.Save())
+	}
+	if increment := n.Increment(); increment != nil {
+		check(increment.SaveSlowly(func() bool { return true }))
 	}
 }
 

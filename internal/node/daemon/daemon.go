@@ -124,6 +124,9 @@ func Open(s Settings, options replica.Options, load func(*Daemon) error) (*Daemo
 	if err := d.Store.LostEnd(); err != nil {
 		s.Log.Error("the data folder has lost its latest writes, and counts as an older copy; check the disk, and do not resume a chain from it", "error", err)
 	}
+	if err := d.Replica.Snapshots.UnusableIncrements(); err != nil {
+		s.Log.Warn("this start has executed more payments again than usual; check the disk", "cause", err)
+	}
 	d.watch(d.Replica.Chain)
 	return d, nil
 }

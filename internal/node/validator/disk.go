@@ -14,14 +14,14 @@ import (
 
 // disk does the store's slow work beside the loop.
 type disk struct {
-	node        *node
-	ticket      atomic.Uint64 // the latest that the core wants synced
-	wanted      chan struct{}
-	checkpoints chan *replica.Checkpoint
+	node                    *node
+	ticket                  atomic.Uint64 // the latest that the core wants synced
+	wanted                  chan struct{}
+	checkpoints, increments chan slowSave
 }
 
 func newDisk(n *node) *disk {
-	return &disk{node: n, wanted: make(chan struct{}, 1), checkpoints: make(chan *replica.Checkpoint, 1)}
+	return &disk{node: n, wanted: make(chan struct{}, 1), checkpoints: make(chan slowSave, 1), increments: make(chan slowSave, 1)}
 }
 
 func (d *disk) request(core *consensus.Core) {
@@ -66,23 +66,31 @@ func (d *disk) sync(ctx context.Context, ticket chainlog.Ticket) error {
 	return d.node.noteSync(ctx, ticket)
 }
 
-// save queues a checkpoint, if there is one. It skips one if the disk is that far behind.
-func (d *disk) save(checkpoint *replica.Checkpoint) {
+// save queues a checkpoint and an increment, if there are any. It skips a checkpoint if the disk is that far behind.
+func (d *disk) save(checkpoint *replica.Checkpoint, increment *replica.Increment) {
 	if checkpoint != nil {
 		select {
 		case d.checkpoints <- checkpoint:
 		default:
 		}
 	}
+	if increment != nil {
+		d.increments <- increment // The one before has been saved.
+	}
 }
 
-func (d *disk) checkpointLoop(ctx context.Context) error {
+// A slowSave is a checkpoint or an increment.
+type slowSave interface {
+	SaveSlowly(rest func() bool) error
+}
+
+func saveLoop(ctx context.Context, saves <-chan slowSave) error {
 	for {
 		select {
 		case <-ctx.Done():
 			return nil
-		case checkpoint := <-d.checkpoints:
-			if err := checkpoint.SaveSlowly(wait.Breather(ctx)); err != nil {
+		case save := <-saves:
+			if err := save.SaveSlowly(wait.Breather(ctx)); err != nil {
 				return fmt.Errorf("stopping, because a checkpoint could not be saved: %w", err)
 			}
 		}

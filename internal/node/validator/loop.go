@@ -52,7 +52,7 @@ func (n *node) loop(stop <-chan struct{}, disk *disk) error {
 		}
 		n.publish()
 		disk.request(n.core)
-		disk.save(n.core.Replica.Checkpoint())
+		disk.save(n.core.Replica.Checkpoint(), n.core.Replica.Increment())
 		now, counts := n.steady(), &n.currentView().Counts
 		pace.Add(now, now-began, int(counts.Work+counts.Ahead-before.Counts.Work-before.Counts.Ahead))
 		n.traceStep(before, now-began)

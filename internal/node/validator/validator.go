@@ -87,8 +87,9 @@ type osClock struct{}
 
 func (osClock) Suspended() time.Duration { return suspend.Total() }
 
-// checkpointEvery is the number of blocks between checkpoints, and so bounds the replay after a restart.
-const checkpointEvery = 60
+// checkpointEvery is the number of blocks between checkpoints, and incrementEvery that of payments between their increments.
+// A restart replays at most so many, and those of the last second or so: journal/increments.md.
+const checkpointEvery, incrementEvery = 60, 1 << 15
 
 // A node is a running validator.
 type node struct {
@@ -164,7 +165,7 @@ func Run(ctx context.Context, config Config) error {
 	defer n.marker.close()
 	// The phase has the validators save their checkpoints one at a time.
 	options := replica.Options{KeepBodies: true, KeepLedgers: true, CheckpointEvery: checkpointEvery, CheckpointPhase: checkpointPhase(network, config.Key.Public())}
-	options.AwaitArchives, options.NoArchives = config.awaitsArchives(), len(config.Archives) == 0
+	options.IncrementEvery, options.AwaitArchives, options.NoArchives = incrementEvery, config.awaitsArchives(), len(config.Archives) == 0
 	if options.AwaitArchives && options.NoArchives {
 		config.Log.Warn("not pruning, since without archives this may be the last copy of the history; name some, or set prune-copies = 0")
 	}
@@ -308,7 +309,8 @@ func (n *node) run(ctx, stop context.Context, group *errgroup.Group) (err error)
 	group.Go(func() error { return n.followSeat(ctx, network) })
 	disk := newDisk(n)
 	group.Go(func() error { return disk.syncLoop(ctx) })
-	group.Go(func() error { return disk.checkpointLoop(ctx) })
+	group.Go(func() error { return saveLoop(ctx, disk.checkpoints) })
+	group.Go(func() error { return saveLoop(ctx, disk.increments) })
 	return n.loop(stop.Done(), disk)
 }
 

@@ -38,6 +38,8 @@ type section struct {
 	firstLater account
 	// tree has the section's pages as its leaves. It takes no memory until a root is needed.
 	tree merkleTree
+	// changed has a bit for each row that was written since the ledger was marked, or is nil if the section never was.
+	changed []uint64
 }
 
 // newSection returns section i as it is at the genesis, with room for all its balances.
@@ -131,6 +133,9 @@ func (a *accounts) touch(number account) (s *section, row int) {
 	row = int(number - s.first)
 	if a.image != nil {
 		a.image.preserve(i, s, row)
+	}
+	if s.changed != nil {
+		s.changed[row/64] |= 1 << (row % 64)
 	}
 	s.tree.touch(row / chain.PageSize)
 	a.tree.touch(i)

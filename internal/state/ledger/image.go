@@ -37,7 +37,19 @@ func (l *Ledger) Capture() *Image {
 		a.image.overwritten = nil
 	}
 	a.image = &Image{live: a, merging: &l.merging, buckets: l.replay.capture(), segments: l.records.capture(), overwritten: make([][]formerRow, len(a.sections))}
-	m := Manifest{Accounts: a.count, governance: l.base.governance, sections: len(a.sections)}
+	m := *l.outline()
+	for _, bucket := range a.image.buckets {
+		m.Pieces = append(m.Pieces, Piece{expiry: bucket.Expiry})
+	}
+	m.buckets, m.Pieces = len(a.image.buckets), append(m.Pieces, make([]Piece, len(a.image.segments))...)
+	a.image.manifest = m
+	return a.image
+}
+
+// outline returns the base's manifest with only the sections, and of those only what is known without work.
+func (l *Ledger) outline() *Manifest {
+	a := &l.accounts
+	m := &Manifest{Accounts: a.count, governance: l.base.governance, sections: len(a.sections)}
 	m.closed = closedImage{l.closing.closedSeconds, l.closing.lasting.Root()}
 	for i := range a.sections {
 		piece := Piece{Shared: a.opening.sharedSize(i, a.count)}
@@ -46,12 +58,7 @@ func (l *Ledger) Capture() *Image {
 		}
 		m.Pieces = append(m.Pieces, piece)
 	}
-	for _, bucket := range a.image.buckets {
-		m.Pieces = append(m.Pieces, Piece{expiry: bucket.Expiry})
-	}
-	m.buckets, m.Pieces = len(a.image.buckets), append(m.Pieces, make([]Piece, len(a.image.segments))...)
-	a.image.manifest = m
-	return a.image
+	return m
 }
 
 // preserve notes a row of section i that is about to change.

@@ -23,6 +23,7 @@ type Ledger struct {
 	closing    closing
 	base       *Layer
 	hashing    hashing
+	mark       mark
 	sideBySide func(n int, call func(i int))
 	// merging is held while Merge overwrites the base without its caller's lock. Whoever walks a table beside it holds this to read.
 	merging sync.RWMutex

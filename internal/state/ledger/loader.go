@@ -42,15 +42,23 @@ var errFalsePiece = fmt.Errorf("%w: it is not the certified one", chain.ErrProof
 // once, unless it fails. Calls for different pieces may run side by side.
 func (l *Loader) Add(i int, data []byte) error {
 	shared := min(l.manifest.Pieces[i].Shared, len(data))
+	if i >= l.manifest.firstSegment() {
+		data = slices.Clone(data)
+	}
 	return l.AddParts(i, slices.Clone(data[:shared]), data[shared:])
 }
 
-// AddParts is like Add, but keeps the shared start, which must not change any more.
+// AddParts is like Add, but may keep both parts, which must not change any more.
 func (l *Loader) AddParts(i int, shared, own []byte) error {
-	m := l.manifest
-	switch piece, err := m.readPiece(l.accounts.opening, i, shared, own); {
-	case err != nil:
-		return err
+	piece, err := l.manifest.readPiece(l.accounts.opening, i, shared, own)
+	if err == nil {
+		l.keep(i, &piece)
+	}
+	return err
+}
+
+func (l *Loader) keep(i int, piece *checkedPiece) {
+	switch m := l.manifest; {
 	case i < m.sections:
 		if l.accounts.sections[i] = piece.section; len(piece.section.later) > 0 {
 			l.accountIndex.gather(l.accounts.sections[i].laterKeys)
@@ -62,7 +70,6 @@ func (l *Loader) AddParts(i int, shared, own []byte) error {
 		l.segments[piece.segment.handle] = piece.segment
 		l.recordIndex.gather(piece.segment.keys)
 	}
-	return nil
 }
 
 // CheckPiece is Add without a Loader.
@@ -81,26 +88,32 @@ type checkedPiece struct {
 
 func (m *Manifest) readPiece(opening *Opening, i int, shared, own []byte) (piece checkedPiece, err error) {
 	switch {
-	case len(shared) != m.Pieces[i].Shared:
-		err = errFalsePiece
 	case i < m.sections:
-		piece.section, err = m.readSection(opening, i, shared, own)
+		if piece.section, err = m.decodeSection(opening, i, shared, own); err == nil {
+			err = m.checkSection(opening, i, &piece.section)
+		}
 	case i < m.firstSegment():
 		piece.bucket, err = readBucket(own, &m.Pieces[i])
 	default:
-		piece.segment, err = readSegment(own, m.Pieces[i].segment)
+		size := min(int(m.Pieces[i].segment.Size), len(own))
+		piece.segment, err = readSegment(own[:size], own[size:], m.Pieces[i].segment)
 	}
 	if err != nil {
-		err = fmt.Errorf("piece %d of the ledger: %w", i, err)
+		err = inPiece(i, err)
 	}
 	return piece, err
 }
 
-// readSection has to decode a section to hash it. The work is bounded by its number of accounts, whatever the bytes are.
-func (m *Manifest) readSection(opening *Opening, i int, shared, own []byte) (section, error) {
+func inPiece(i int, err error) error { return fmt.Errorf("piece %d of the ledger: %w", i, err) }
+
+// decodeSection must come before a section can be hashed. The work is bounded by its number of accounts, whatever the bytes are.
+func (m *Manifest) decodeSection(opening *Opening, i int, shared, own []byte) (section, error) {
+	if len(shared) != m.Pieces[i].Shared {
+		return section{}, errFalsePiece
+	}
 	s, d := newSection(opening, i), chain.NewDecoder(own)
 	rows := min(m.Accounts-int(s.first), opening.sectionSize())
-	if s.later = shared; len(shared) == 0 {
+	if s.later = slices.Clip(shared); len(shared) == 0 {
 		s.later = slices.Clone(d.Take((rows - len(s.balances)) * addressSize))
 	}
 	s.balances = append(s.balances, make([]chain.Amount, rows-len(s.balances))...)
@@ -112,13 +125,14 @@ func (m *Manifest) readSection(opening *Opening, i int, shared, own []byte) (sec
 		d.Require(nonce != 0, "a nonce of zero")
 		s.setNonce(row, nonce)
 	}
-	if err := d.Finish(); err != nil {
-		return section{}, err
+	return s, d.Finish()
+}
+
+func (m *Manifest) checkSection(opening *Opening, i int, s *section) error {
+	if len(s.balances) != min(m.Accounts-int(s.first), opening.sectionSize()) || s.root(opening) != m.Pieces[i].digest {
+		return errFalsePiece
 	}
-	if s.root(opening) != m.Pieces[i].digest {
-		return section{}, errFalsePiece
-	}
-	return s, nil
+	return nil
 }
 
 // readBucket compares the digest first. A liar could repeat one id, and the hash table would take quadratic time.

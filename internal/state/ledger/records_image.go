@@ -26,13 +26,13 @@ func (g *segment) appendPiece(b []byte, piece *Piece) []byte {
 	return append(append(b, g.data[piece.Shared:]...), g.live...)
 }
 
-// readSegment checks the piece of a segment against its certified summary.
-func readSegment(data []byte, summary chain.Segment) (*segment, error) {
+// readSegment checks the piece of a segment against its certified summary. It keeps the records.
+func readSegment(data, live []byte, summary chain.Segment) (*segment, error) {
 	size, rows := int(summary.Size), int(summary.Count)
-	if len(data) != size+(rows+7)/8 {
+	if len(data) != size || len(live) != (rows+7)/8 {
 		return nil, errFalsePiece
 	}
-	g := &segment{data: bytes.Clone(data[:size]), bounds: make([]uint32, 1, rows+1), live: bytes.Clone(data[size:])}
+	g := &segment{data: slices.Clip(data), bounds: make([]uint32, 1, rows+1), live: bytes.Clone(live)}
 	d := chain.NewDecoder(g.data)
 	for row := range rows {
 		var r chain.Record
@@ -50,7 +50,6 @@ func readSegment(data []byte, summary chain.Segment) (*segment, error) {
 		g.liveSize += oneIf(g.isLive(row)) * len(g.at(row))
 	}
 	g.enqueue()
-	g.data = slices.Clip(g.data)
 	return g, nil
 }
 

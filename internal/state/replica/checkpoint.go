@@ -44,6 +44,8 @@ type Snapshots struct {
 	captured          *Checkpoint
 	skipped, payments int
 	nextPrune         uint64
+	// unusable is set by Open.
+	unusable error
 
 	// saveMu is held to change the files. saved lists those in use, by rising seq.
 	saveMu chan struct{}
@@ -104,15 +106,15 @@ func (r *Writer) checkpointDue(block uint64) bool {
 		ratio = patchedAccountsPerPayment
 	}
 	// A capture ends the one before. So that must have had its chance, or with late roots or a slow disk none would ever be saved.
-	if block%every != r.options.CheckpointPhase%every || c.captured != nil && !r.certified(c.captured) || c.saving.Load() {
+	if block%every != r.options.CheckpointPhase%every || c.captured != nil && !r.certified(&c.captured.closing) || c.saving.Load() {
 		return false
 	}
 	c.skipped++
 	return c.skipped > maxSkipped || c.latest() == nil && !r.options.LazyRoots || (c.payments+freePayments)*ratio >= r.ledger.Len()
 }
 
-func (r *Writer) certified(c *Checkpoint) bool {
-	return r.Locked().Header.StateBlock >= c.closing.Block
+func (r *Writer) certified(closing *chain.Header) bool {
+	return r.Locked().Header.StateBlock >= closing.Block
 }
 
 func (r *Writer) captureBase() *Chore {
@@ -126,13 +128,14 @@ func (r *Writer) captureBase() *Chore {
 	return &Chore{step: step, finish: func() {
 		c := r.Snapshots
 		c.captured, c.skipped, c.payments, r.backlog.capture = captured, 0, 0, false
+		r.markBase()
 	}}
 }
 
 // Checkpoint returns a checkpoint that is ready, once, or nil. It is cheap.
 func (r *Writer) Checkpoint() *Checkpoint {
 	c := r.Snapshots.captured
-	if c == nil || !r.certified(c) {
+	if c == nil || !r.certified(&c.closing) {
 		return nil
 	}
 	r.Snapshots.captured = nil
@@ -154,6 +157,9 @@ func (c *Checkpoint) SaveSlowly(rest func() (goOn bool)) error {
 	defer all.saving.Store(false)
 	goOn := func() bool { return all.overtaken.Load() < c.closing.Seq && rest() }
 	err := c.save(goOn)
+	if err == nil {
+		err = all.dropIncrements(c.closing.Seq, goOn)
+	}
 	if err == nil && c.snapshots.options.KeepLedgers {
 		err = c.snapshots.keepLedger(all.latest(), goOn)
 	}
@@ -171,7 +177,7 @@ func (sn *Snapshots) lockFiles() (unlock func()) {
 
 func (c *Checkpoint) save(rest func() bool) error {
 	sn, lock := c.snapshots, c.snapshots.blocks.ledgerMu.RLocker()
-	head, certified, err := c.head()
+	head, certified, err := sn.headOf(&c.closing, c.image.Manifest())
 	if err != nil {
 		return err
 	}
@@ -207,23 +213,22 @@ func (c *Checkpoint) save(rest func() bool) error {
 	})
 }
 
-// head returns the checkpoint's head, whose manifest is yet to be filled in, and the root that the validators certified.
-func (c *Checkpoint) head() (*snapshotHead, chain.Hash, error) {
-	sn := c.snapshots
+// headOf returns the head for a block's manifest, which may yet have to be filled in, and the root that the validators certified.
+func (sn *Snapshots) headOf(closing *chain.Header, manifest *ledger.Manifest) (*snapshotHead, chain.Hash, error) {
 	v := sn.blocks.published.Load()
-	signing, err := sn.signingSeq(v, &c.closing, chain.Hash{})
+	signing, err := sn.signingSeq(v, closing, chain.Hash{})
 	if err != nil {
 		return nil, chain.Hash{}, err
 	}
-	anchor, err := sn.blocks.anchor(v, c.closing.Seq, signing)
+	anchor, err := sn.blocks.anchor(v, closing.Seq, signing)
 	if err != nil {
 		return nil, chain.Hash{}, err
 	}
-	ancestors, ok := v.ancestry.EdgeAt(c.closing.Seq)
+	ancestors, ok := v.ancestry.EdgeAt(closing.Seq)
 	if !ok {
-		return nil, chain.Hash{}, sn.damaged(fmt.Errorf("the hashes before partial block %d are missing", c.closing.Seq))
+		return nil, chain.Hash{}, sn.damaged(fmt.Errorf("the hashes before partial block %d are missing", closing.Seq))
 	}
-	return &snapshotHead{anchor, ancestors, c.image.Manifest()}, anchor.Headers[signing-c.closing.Seq].StateRoot, nil
+	return &snapshotHead{anchor, ancestors, manifest}, anchor.Headers[signing-closing.Seq].StateRoot, nil
 }
 
 // signingSeq returns the seq of the first header that signs a block's root, which must be certified.

@@ -62,6 +62,9 @@ func (r *Writer) startAtLatest(files []store.Checkpoint) (started bool, damage e
 		r.Snapshots.held.Store(uint32(last) + 1)
 	}
 	for _, s := range slices.Backward(saved) {
+		if r.startAtIncrements(s) {
+			return true, nil
+		}
 		loaded, backlog, err := r.Snapshots.loadSaved(s)
 		if err == nil {
 			r.startAt(loaded, backlog, s.snapshotHead)
@@ -105,15 +108,20 @@ func (sn *Snapshots) loadSaved(s *savedSnapshot) (*ledger.Ledger, backlog, error
 }
 
 func (sn *Snapshots) loadStored(s *storedLedger) (*ledger.Ledger, backlog, error) {
-	certified, err := s.verify(sn.epochs.networkWith(s.anchor.Certificate.Term.Epoch()))
-	if errors.Is(err, chain.ErrEpoch) { // a restart has undone it since, which Obstacle will report
-		certified, err = s.backlog()
-	}
+	certified, err := sn.verifyStored(s.snapshotHead)
 	if err != nil {
 		return nil, certified, err
 	}
 	loaded, err := sn.loadLedger(s.snapshotHead, s.own)
 	return loaded, certified, err
+}
+
+func (sn *Snapshots) verifyStored(head *snapshotHead) (backlog, error) {
+	certified, err := head.verify(sn.epochs.networkWith(head.anchor.Certificate.Term.Epoch()))
+	if errors.Is(err, chain.ErrEpoch) { // a restart has undone it since, which Obstacle will report
+		return head.backlog()
+	}
+	return certified, err
 }
 
 // CheckCheckpoints loads every checkpoint that Open might start from, and fails with store.ErrCorrupt unless all are sound. It is heavy.
@@ -165,15 +173,18 @@ func (sn *Snapshots) wholePiece(i int, piece ledger.Piece, readOwn func(i int) (
 
 // loadLedger reads and checks every piece.
 func (sn *Snapshots) loadLedger(head *snapshotHead, readOwn func(i int) ([]byte, error)) (*ledger.Ledger, error) {
-	pieces, loader := head.manifest.Pieces, sn.newLoader(head)
-	failures := make([]error, len(pieces))
-	sn.sideBySide(len(pieces), func(i int) {
-		shared, own, err := sn.pieceParts(i, pieces[i], readOwn)
-		if err == nil {
-			err = loader.AddParts(i, shared, own)
+	return sn.loadPieces(head, func(loader *ledger.Loader, i int) error {
+		shared, own, err := sn.pieceParts(i, head.manifest.Pieces[i], readOwn)
+		if err != nil {
+			return err
 		}
-		failures[i] = err
+		return loader.AddParts(i, shared, own)
 	})
+}
+
+func (sn *Snapshots) loadPieces(head *snapshotHead, add func(loader *ledger.Loader, i int) error) (*ledger.Ledger, error) {
+	loader, failures := sn.newLoader(head), make([]error, len(head.manifest.Pieces))
+	sn.sideBySide(len(failures), func(i int) { failures[i] = add(loader, i) })
 	if err := cmp.Or(failures...); err != nil {
 		return nil, fmt.Errorf("checkpoint %d: %w", head.closing().Seq, err)
 	}

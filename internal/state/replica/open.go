@@ -104,7 +104,10 @@ func (r *Writer) startAt(l *ledger.Ledger, b backlog, from *snapshotHead) {
 	lock.Lock()
 	defer lock.Unlock()
 	l.Spread(r.sideBySide)
-	r.ledger = l
+	r.ledger, r.increments.waiting = l, nil
+	if b.base.Seq > 0 {
+		r.markBase()
+	}
 	r.publish()
 }
 

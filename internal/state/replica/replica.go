@@ -43,6 +43,8 @@ type Options struct {
 	// A checkpoint is due at each block whose number is CheckpointPhase modulo
 	// CheckpointEvery (default 60). Nodes with different phases never all do that work at once.
 	CheckpointEvery, CheckpointPhase uint64
+	// IncrementEvery, if not 0, is after how many payments an [Increment] is due. It is of no use with LazyRoots.
+	IncrementEvery int
 	// Retain is the least number of final blocks kept as history. 0 keeps all.
 	Retain uint64
 	// RetainBodies is the least number of final blocks whose sub-blocks are kept. 0 keeps them as long as the history.
@@ -141,13 +143,14 @@ type Writer struct {
 	// ledgerMu instead, every reader would queue behind the chore until the execution is over.
 	executing sync.Mutex
 
-	streamed streamed
-	backlog  backlog
-	download Download
-	indexed  uint64 // see progress
-	lists    transferLists
-	early    []*chain.Whole // see TakeBodies
-	encoded  []byte         // scratch space
+	streamed   streamed
+	backlog    backlog
+	increments increments
+	download   Download
+	indexed    uint64 // see progress
+	lists      transferLists
+	early      []*chain.Whole // see TakeBodies
+	encoded    []byte         // scratch space
 }
 
 // Execute runs the payments of an epoch and a slot on top of parent, which is Final or descends from it, adopted or

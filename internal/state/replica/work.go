@@ -43,6 +43,8 @@ func (r *Writer) nextChore() *Chore {
 		return r.hashBase()
 	case proving:
 		return r.takePaths()
+	case r.incrementDue():
+		return r.captureIncrement()
 	case b.capture:
 		return r.captureBase()
 	case len(b.unmerged) > 0:

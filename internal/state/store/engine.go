@@ -130,13 +130,9 @@ type Engine interface {
 	// Sync returns when every batch applied before the call is durable.
 	Sync() error
 
-	// WriteCheckpoint returns when the checkpoint is durable. A crash leaves all of it or nothing.
-	WriteCheckpoint(seq uint64, content Content) error
-	// ReadCheckpoint returns at most limit bytes from offset on, or nil if there are none.
-	ReadCheckpoint(seq uint64, offset, limit int) ([]byte, error)
-	// Checkpoints lists the checkpoints by rising seq.
-	Checkpoints() ([]Checkpoint, error)
-	RemoveCheckpoint(seq uint64) error
+	// Its own Files are the checkpoints.
+	Files
+	Increments() Files
 
 	// WriteSegment does not keep the data. A crash leaves all of the segment or nothing, and all once WriteCheckpoint has returned.
 	WriteSegment(name chain.Hash, data []byte) error
@@ -146,4 +142,15 @@ type Engine interface {
 	KeepSegments(names map[chain.Hash]bool) error
 
 	Close() error
+}
+
+// Files are named by seq.
+type Files interface {
+	// WriteCheckpoint returns when the checkpoint is durable. A crash leaves all of it or nothing.
+	WriteCheckpoint(seq uint64, content Content) error
+	// ReadCheckpoint returns at most limit bytes from offset on, or nil if there are none.
+	ReadCheckpoint(seq uint64, offset, limit int) ([]byte, error)
+	// Checkpoints lists the checkpoints by rising seq.
+	Checkpoints() ([]Checkpoint, error)
+	RemoveCheckpoint(seq uint64) error
 }

@@ -19,6 +19,8 @@ type Memory struct {
 	unsynced    [][]Change
 	checkpoints map[uint64][]byte
 	segments    map[chain.Hash][]byte
+	// increments is a disk with nothing but those, as its checkpoints.
+	increments *Memory
 }
 
 // Unsynced returns the number of batches that a crash could lose.
@@ -44,7 +46,21 @@ func (m *Memory) Crash(survivors int) {
 func (m *Memory) Clone() *Memory {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return &Memory{rows: maps.Clone(m.rows), unsynced: slices.Clone(m.unsynced), checkpoints: maps.Clone(m.checkpoints), segments: maps.Clone(m.segments)}
+	clone := &Memory{rows: maps.Clone(m.rows), unsynced: slices.Clone(m.unsynced), checkpoints: maps.Clone(m.checkpoints), segments: maps.Clone(m.segments)}
+	if m.increments != nil {
+		clone.increments = m.increments.Clone()
+	}
+	return clone
+}
+
+// Increments implements Engine.
+func (m *Memory) Increments() Files {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.increments == nil {
+		m.increments = new(Memory)
+	}
+	return m.increments
 }
 
 // Get implements Engine.

@@ -225,7 +225,7 @@ func folderOn(db *database, dir string, files vfs.FS, sizes sizes, readOnly bool
 	if err != nil {
 		return nil, errors.Join(nameFullDisk(err), db.Close(), lock.Close())
 	}
-	return &folder{rows, &checkpointFolder{dir: filepath.Join(dir, checkpointsName)}, lock, filepath.Join(dir, sealFile)}, nil
+	return &folder{rows, &checkpointFolder{dir: filepath.Join(dir, checkpointsName)}, newIncrementFolder(dir), lock, filepath.Join(dir, sealFile)}, nil
 }
 
 // claim marks a new store with the format and the chain. An older format is raised only
@@ -315,8 +315,9 @@ func checkIdentity(row []byte, chainID chain.Hash) error {
 type folder struct {
 	*mover
 	*checkpointFolder
-	lock io.Closer
-	seal string
+	increments incrementFolder
+	lock       io.Closer
+	seal       string
 }
 
 // Close seals the folder once the database has synced its log. Nothing depends on the seal but a later Scan, and LostEnd.

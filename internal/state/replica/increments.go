@@ -1,0 +1,217 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"sync/atomic"
+
+	"kestrel/chain"
+	"kestrel/internal/state/ledger"
+	"kestrel/internal/state/store"
+)
+
+// Between two checkpoints, a busy replica saves increments: what has changed in its ledger, with the certified head of the result.
+// Open lays them over a checkpoint, checks the result like any snapshot, and replays only what follows. Nothing else depends on them.
+
+const (
+	// An increment lists every piece, so a large ledger waits for paymentsPerPiece for each 16,384 accounts.
+	paymentsPerPiece = 32
+	// While maxWaiting have yet to be saved, the changes pile up for the next.
+	maxWaiting = 3
+	// bytesPerRest is how much of one is written at a time.
+	bytesPerRest = 1 << 20
+)
+
+// increments is the Writer's part in them.
+type increments struct {
+	// marked is the seq at which the ledger was last marked, or 0. Snapshots.payments was then at payments.
+	marked   uint64
+	payments int
+	waiting  []*Increment
+	saving   atomic.Bool
+}
+
+// An Increment is ready to be saved.
+type Increment struct {
+	*ledger.Increment
+	// after is the seq of the checkpoint or the increment that it follows.
+	after   uint64
+	closing chain.Header
+	head    *snapshotHead
+	store   *store.Store
+	saving  *atomic.Bool
+}
+
+// incrementDue is false unless the base's root is known, since hashing would cost more than the increment.
+// One is due beside a checkpoint too, so that those after it have something to follow while that is being saved.
+func (r *Writer) incrementDue() bool {
+	n, b := &r.increments, &r.backlog
+	if n.marked == 0 || n.marked == b.base.Seq || b.state == nil {
+		return false
+	}
+	enough := max(r.options.IncrementEvery, int(b.state.Accounts>>14)*paymentsPerPiece)
+	return r.Snapshots.payments-n.payments >= enough && len(n.waiting) < maxWaiting || b.capture && n.payments > 0 && len(n.waiting) <= maxWaiting
+}
+
+func (r *Writer) captureIncrement() *Chore {
+	n := &r.increments
+	c := &Increment{after: n.marked, closing: r.backlog.base, store: r.store, saving: &n.saving}
+	return &Chore{
+		step:   func() (done bool) { c.Increment = r.ledger.Increment(); return true },
+		finish: func() { n.marked, n.payments, n.waiting = c.closing.Seq, r.Snapshots.payments, append(n.waiting, c) },
+	}
+}
+
+// markBase has the next increment follow a checkpoint of the base. No chore may be under way.
+func (r *Writer) markBase() {
+	n, seq := &r.increments, r.backlog.base.Seq
+	if n.payments = r.Snapshots.payments; r.options.IncrementEvery > 0 && n.marked != seq {
+		n.marked = seq
+		r.ledger.Mark()
+	}
+}
+
+// Increment returns one that is ready, or nil. It returns no other until that has been saved.
+func (r *Writer) Increment() *Increment {
+	n := &r.increments
+	if len(n.waiting) == 0 || n.saving.Load() || !r.certified(&n.waiting[0].closing) {
+		return nil
+	}
+	c := n.waiting[0]
+	n.waiting[0], n.waiting = nil, n.waiting[1:]
+	if c.head, _, _ = r.Snapshots.headOf(&c.closing, c.Manifest); c.head == nil { // A failure stops the node by way of Store.Err.
+		return nil
+	}
+	n.saving.Store(true)
+	return c
+}
+
+// SaveSlowly is as in Checkpoint.
+func (c *Increment) SaveSlowly(rest func() (goOn bool)) error {
+	defer c.saving.Store(false)
+	err := c.store.WriteIncrement(c.closing.Seq, func(file io.Writer) error {
+		unrested := 0
+		for _, part := range append(c.Tails, c.Directory) {
+			if unrested >= bytesPerRest {
+				if unrested = 0; !rest() {
+					return store.ErrAbandoned
+				}
+			}
+			if _, err := file.Write(part); err != nil {
+				return err
+			}
+			unrested += len(part)
+		}
+		head := c.head.encode()
+		_, err := file.Write(be.AppendUint64(chain.AppendCount(chain.AppendCount(head, len(c.Directory)), len(head)), c.after))
+		return err
+	})
+	if errors.Is(err, store.ErrAbandoned) {
+		return nil
+	}
+	return err
+}
+
+// dropIncrements removes those that a checkpoint has made useless.
+func (sn *Snapshots) dropIncrements(through uint64, rest func() bool) error {
+	files, err := sn.store.Increments()
+	for _, file := range files {
+		if err == nil && file.Seq <= through && rest() {
+			err = sn.store.RemoveIncrement(file.Seq)
+		}
+	}
+	return err
+}
+
+// A savedIncrement is one on the disk.
+type savedIncrement struct {
+	*ledger.SavedIncrement
+	after uint64
+	head  []byte
+}
+
+// readIncrement returns nil for one that cannot be read.
+func (sn *Snapshots) readIncrement(file store.Checkpoint) *savedIncrement {
+	const trailerSize = 2*lengthSize + 8
+	read := func(offset, size int) ([]byte, error) {
+		data, err := sn.store.ReadIncrement(file.Seq, offset, size)
+		if err == nil && len(data) < size {
+			err = io.ErrUnexpectedEOF
+		}
+		return data, err
+	}
+	trailer, _ := read(file.Size-trailerSize, trailerSize)
+	d := chain.NewDecoder(trailer)
+	directory, head, after := int(d.Uint32()), int(d.Uint32()), d.Uint64()
+	both, err := read(file.Size-trailerSize-head-directory, directory+head)
+	if d.Failed() || err != nil {
+		return nil
+	}
+	changes, err := ledger.ReadIncrement(both[:directory], read)
+	if err != nil {
+		return nil
+	}
+	return &savedIncrement{changes, after, both[directory:]}
+}
+
+// incrementsAfter returns the increments that lead furthest from a checkpoint, as far as the rows have reached, and the last one's head.
+func (r *Writer) incrementsAfter(checkpoint uint64) (list []*ledger.SavedIncrement, head []byte) {
+	files, _ := r.store.Increments() // A failure shows in Store.Err.
+	saved := make([]*savedIncrement, len(files))
+	r.sideBySide(len(files), func(i int) {
+		if checkpoint < files[i].Seq && files[i].Seq <= r.indexed {
+			saved[i] = r.Snapshots.readIncrement(files[i])
+		}
+	})
+	leadsTo := map[uint64][]*ledger.SavedIncrement{checkpoint: {}}
+	for i, s := range saved {
+		if s != nil && leadsTo[s.after] != nil {
+			list, head = append(append(list[:0:0], leadsTo[s.after]...), s.SavedIncrement), s.head
+			leadsTo[files[i].Seq] = list
+		}
+	}
+	return list, head
+}
+
+// startAtIncrements reports false if a checkpoint has none, or they do not give a certified ledger of this chain.
+func (r *Writer) startAtIncrements(s *savedSnapshot) bool {
+	if r.options.IncrementEvery == 0 {
+		return false
+	}
+	list, encoded := r.incrementsAfter(s.seq())
+	if len(list) == 0 {
+		return false
+	}
+	if err := r.layOver(s, list, encoded); err != nil {
+		r.Snapshots.unusable = fmt.Errorf("the increments after checkpoint %d: %w", s.seq(), err)
+		return false
+	}
+	return true
+}
+
+func (r *Writer) layOver(s *savedSnapshot, list []*ledger.SavedIncrement, encoded []byte) error {
+	sn := r.Snapshots
+	head, err := decodeSnapshotHead(encoded, r.genesis.Opening)
+	if err != nil {
+		return err
+	}
+	if own, _ := load[chain.Header](r.folder, store.Headers, head.closing().Seq); own == nil || own.Hash != head.closing().Hash || own.Seq > r.indexed {
+		return errors.New("they are of another chain than the rows")
+	}
+	certified, err := sn.verifyStored(head)
+	if err != nil {
+		return err
+	}
+	overlay := &ledger.Overlay{Image: s.manifest, Increments: list, Piece: func(i int) (shared, own []byte, err error) {
+		return sn.pieceParts(i, s.manifest.Pieces[i], sn.ownParts(s))
+	}}
+	loaded, err := sn.loadPieces(head, func(l *ledger.Loader, i int) error { return l.AddFrom(overlay, i) })
+	if err == nil {
+		r.startAt(loaded, certified, head)
+	}
+	return err
+}
+
+// UnusableIncrements says why Open has had to replay instead, or returns nil.
+func (sn *Snapshots) UnusableIncrements() error { return sn.unusable }
