@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"kestrel/chain"
 )
@@ -150,14 +151,14 @@ func (s *section) nonce(row int) uint64 {
 	if s.nonces == nil {
 		return 0
 	}
-	return s.nonces[row]
+	return atomic.LoadUint64(&s.nonces[row])
 }
 
 func (s *section) setNonce(row int, nonce uint64) {
 	if s.nonces == nil {
 		s.nonces = make([]uint64, cap(s.balances))
 	}
-	s.nonces[row] = nonce
+	atomic.StoreUint64(&s.nonces[row], nonce)
 }
 
 func (s *section) setFlags(row int, flags chain.Flags) {

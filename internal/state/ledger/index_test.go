@@ -30,7 +30,7 @@ func TestABuiltIndexFindsItsKeysAndItsShardsGrowByTurns(t *testing.T) {
 	for i := len(hashes) / 2; i < len(hashes); i++ {
 		s := x.shardOf(hashes[i])
 		before := len(s.cells)
-		x.grownFor(slices.Values(hashes[i:i+1]), nil).make()
+		x.grownFor(slices.Values(hashes[i:i+1]), nil).makeUnder(new(sync.Mutex))
 		ready := len(s.cells)
 		x.add(hashes[i], account(i))
 		if grown[i>>shardBits] += oneIf(ready != before); grown[i>>shardBits] > 64 {
@@ -48,7 +48,7 @@ func TestABuiltIndexFindsItsKeysAndItsShardsGrowByTurns(t *testing.T) {
 func TestASearchFindsEveryKeyThatStaysWhileOthersAreRemoved(t *testing.T) {
 	const keys, rounds = 8, 50_000
 	var x shardedIndex[account]
-	x.grownFor(slices.Values(make([]uint64, keys)), nil).make()
+	x.grownFor(slices.Values(make([]uint64, keys)), nil).makeUnder(new(sync.Mutex))
 	for i := range account(keys) {
 		x.add(0, i)
 	}

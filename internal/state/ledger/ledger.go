@@ -27,8 +27,9 @@ type Ledger struct {
 	sideBySide func(n int, call func(i int))
 	// merging is held while Merge overwrites the base without its caller's lock. Whoever walks a table beside it holds this to read.
 	merging sync.RWMutex
-	// mergingTo is the latest closing layer that Merge was given.
+	// mergingTo is the latest closing layer that Merge was given, and written counts the layers above the base that it has written.
 	mergingTo *Layer
+	written   int
 }
 
 // New returns the ledger of block 0.

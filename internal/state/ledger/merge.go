@@ -13,8 +13,8 @@ import (
 // A layer is merged while executions and look-ups go on. They begin at that layer or above it, so it hides all that is being overwritten.
 // What it cannot hide is safe in one of three ways:
 //
-//	cells of hash tables, and the lists behind them    atomic operations: see [shardedIndex], [segmentViews] and [replayMemory]
-//	new accounts, larger tables, marks, the base       the caller's lock, for well under a millisecond
+//	nonces, cells of hash tables, and their lists      atomic operations: see [shardedIndex], [segmentViews] and [replayMemory]
+//	new accounts, larger tables, the base              the caller's lock, for well under a millisecond
 //	whatever walks a whole table                       Ledger.merging, and recordLog.sweeping
 const (
 	// openedAtOnce is how many accounts are opened under one hold of the lock.
@@ -35,57 +35,90 @@ func (l *Ledger) Finalize(closing *Layer) (forgotten []Bucket) {
 	return l.Forget()
 }
 
-// Merge moves one layer into the base, on the way to a layer that closes a block, and reports whether that is the base now.
+// Merge writes one layer into the base, on the way to a layer that closes a block, and reports whether that is the base now.
 // The lock must keep out every call but those of the caller. Once the first step has held it, only the closing layer
 // and those above it can be used. Once it is done, Forget must come before Hash or Capture.
+//
+// Each hold of the lock waits for an execution to end, so as a rule only the first step and the last take it.
 func (l *Ledger) Merge(closing *Layer, lock sync.Locker) (done bool) {
 	if closing == l.base {
 		return true
 	}
-	layer, above := closing, closing
-	for layer.below() != l.base {
-		layer, above = layer.below(), layer
+	var layers []*Layer
+	for layer := closing; layer != l.base; layer = layer.below() {
+		layers = append(layers, layer)
 	}
+	slices.Reverse(layers)
 	if l.mergingTo != closing {
-		lock.Lock() // Whoever still reads an earlier layer finishes first.
-		l.mergingTo, l.hashing = closing, hashing{}
-		lock.Unlock()
+		l.beginMerge(layers[l.written:], lock)
 	}
-	l.accounts.openAll(layer.addresses, lock)
-	l.records.index.grownFor(layer.records.putKeys, l.accounts.flagsFor(layer.balances.cells)).makeUnder(lock)
-	marks := l.overwrite(layer, above)
-	columns := l.accounts.noncesFor(layer.nonces, marks)
-
-	lock.Lock()
-	defer lock.Unlock()
-	columns.make()
-	for number, nonce := range layer.nonces {
-		l.accounts.setNonce(number, nonce)
+	l.write(layers[l.written:], lock)
+	if l.written++; l.written == len(layers) {
+		l.endMerge(layers, lock)
 	}
-	for _, number := range marks {
-		l.accounts.flipMark(number)
-	}
-	l.closing.begin(layer, l.base.slot)
-	l.records.reclaim()
-	l.replay.reclaim()
-	idleTables.Put(layer.tables)
-	layer.parent, layer.tables, l.base = nil, nil, layer
 	return closing == l.base
 }
 
-// overwrite is nearly all of a merge. It returns the accounts whose [chain.StandingMark] is wrong afterwards.
-func (l *Ledger) overwrite(layer, above *Layer) (marks []account) {
+// beginMerge makes room for some layers, and opens their accounts.
+func (l *Ledger) beginMerge(layers []*Layer, lock sync.Locker) {
+	var opened []chain.Address
+	for _, layer := range layers {
+		opened = append(opened, layer.addresses...)
+	}
+	putKeys := func(yield func(uint64) bool) {
+		for _, layer := range layers {
+			layer.records.putKeys(yield) // grownFor never stops early.
+		}
+	}
+	l.accounts.openAll(opened, lock, l.records.index.grownFor(putKeys, swaps{func() { // Whoever still reads an earlier layer has finished.
+		l.mergingTo, l.hashing = layers[len(layers)-1], hashing{}
+		l.replay.reclaim()
+	}}))
+}
+
+// write makes the changes of the first of some layers, apart from its nonces.
+func (l *Ledger) write(layers []*Layer, lock sync.Locker) {
+	l.accounts.flagsFor(layers[0].balances.cells).makeUnder(lock)
+	marks := l.overwrite(layers)
+	l.accounts.noncesFor(layers[0].nonces, marks).makeUnder(lock)
 	l.merging.Lock()
 	defer l.merging.Unlock()
+	for _, number := range marks {
+		l.accounts.flipMark(number)
+	}
+	for number, nonce := range layers[0].nonces {
+		l.accounts.setNonce(number, nonce)
+	}
+}
+
+// endMerge drops some layers that have been written, and makes the last the base.
+func (l *Ledger) endMerge(layers []*Layer, lock sync.Locker) {
+	lock.Lock()
+	defer lock.Unlock()
+	l.records.reclaim()
+	for _, layer := range layers {
+		l.closing.begin(layer, l.base.slot)
+		idleTables.Put(layer.tables)
+		layer.parent, layer.tables, l.base = nil, nil, layer
+	}
+	l.written = 0
+}
+
+// overwrite is nearly all of the merge of the first of some layers. It returns the accounts whose [chain.StandingMark] is wrong afterwards.
+func (l *Ledger) overwrite(layers []*Layer) (marks []account) {
+	l.merging.Lock()
+	defer l.merging.Unlock()
+	layer := layers[0]
 	jobs := []func(){
 		func() { l.records.merge(&layer.records, layer.slot) },
 		func() { l.replay.remember(layer.settled.list); l.noteRequests(layer) },
 	}
-	if l.base.governance.MarksStandings() {
+	marked := layer.parent.governance.MarksStandings()
+	if marked {
 		jobs = append(jobs, func() { marks = l.accounts.wronglyMarked(layer.records.standings) })
 	}
-	if above != layer {
-		jobs = append(jobs, above.records.sort) // The records take longest, and their order is the protocol's.
+	if len(layers) > 1 {
+		jobs = append(jobs, layers[1].records.sort) // The records take longest, and their order is the protocol's.
 	}
 	spread, shares := l.sideBySide, account(balanceShares)
 	if len(layer.balances.cells)+len(layer.records.list) < leastSpread {
@@ -95,7 +128,7 @@ func (l *Ledger) overwrite(layer, above *Layer) (marks []account) {
 		jobs = append(jobs, func() { l.accounts.merge(layer.balances.cells, share, shares) })
 	}
 	spread(len(jobs), func(i int) { jobs[i]() })
-	if !l.base.governance.MarksStandings() && layer.governance.MarksStandings() {
+	if !marked && layer.governance.MarksStandings() {
 		marks = l.accounts.wronglyMarked(func(yield func(*chain.Address, bool) bool) {
 			l.records.standings(func(address *chain.Address, _ chain.Standing) bool { return yield(address, true) })
 		})
@@ -106,34 +139,32 @@ func (l *Ledger) overwrite(layer, above *Layer) (marks []account) {
 // swaps put memory that was made ready beside the readers in its place. They take no time, but the readers must be kept out.
 type swaps []func()
 
-func (s swaps) make() {
-	for _, swap := range s {
-		swap()
-	}
-}
-
 func (s swaps) makeUnder(lock sync.Locker) {
 	if len(s) > 0 {
 		lock.Lock()
 		defer lock.Unlock()
-		s.make()
+		for _, swap := range s {
+			swap()
+		}
 	}
 }
 
-// openAll adds accounts without money, in order.
-func (a *accounts) openAll(addresses []chain.Address, lock sync.Locker) {
+// openAll adds accounts without money, in order. It makes some other swaps first, under the same hold of the lock.
+func (a *accounts) openAll(addresses []chain.Address, lock sync.Locker, others swaps) {
 	for run := range slices.Chunk(addresses, openedAtOnce) {
 		hashes := make([]uint64, len(run))
 		for i := range run {
 			hashes[i] = hashAddress(run[i][:])
 		}
 		a.index.warm(hashes)
-		append(a.index.grownFor(slices.Values(hashes), nil), func() {
+		append(a.index.grownFor(slices.Values(hashes), others), func() {
 			for i := range run {
 				a.open(&run[i], hashes[i])
 			}
 		}).makeUnder(lock)
+		others = nil
 	}
+	others.makeUnder(lock)
 }
 
 // newColumns gives sections the flags or nonces that they have so far done without.

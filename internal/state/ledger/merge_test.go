@@ -77,6 +77,31 @@ func TestAMergeLetsAReaderOfTheOldBaseFinish(t *testing.T) {
 	}
 }
 
+func TestAMergeKeepsExecutionsOutOnlyTwiceABlock(t *testing.T) {
+	l, lock := ledger.New(opening(2), new(chain.Governance)), new(countedLock)
+	closing := l.Base()
+	for i := range chain.PartialsPerBlock {
+		opens := chain.Purchase{Payer: address(1), Payee: address(3 + i), Amount: 1, Expiry: 1010, Salt: chain.Salt([]byte(chain.RequestMark + "order"))}
+		closing = l.Execute(closing, &chain.Committee{Protocol: chain.LatestProtocol}, now, []chain.Receipt{{ID: opens.ID(chain.Hash{}), Purchase: opens}}, nil)
+	}
+	for done := false; !done; {
+		done = l.Merge(closing, lock)
+	}
+	if lock.holds != 2 || l.Len() != 2+chain.PartialsPerBlock {
+		t.Errorf("it held the lock %d times, and left %d accounts", lock.holds, l.Len())
+	}
+}
+
+type countedLock struct {
+	sync.Mutex
+	holds int
+}
+
+func (l *countedLock) Lock() {
+	l.Mutex.Lock()
+	l.holds++
+}
+
 // mergeBeside merges and forgets up to layer i on another goroutine. Meanwhile it makes a call again and again, with the lock, as a node executes.
 func (w *twins) mergeBeside(i int, call func()) {
 	var lock sync.Mutex
