@@ -35,6 +35,8 @@ type Kind struct {
 	// outcome is Void, it must have changed nothing. Without it the outcome is that of [Ledger.Post].
 	// It may be called more than once for a payment, and for several side by side.
 	Execute func(Ledger, *Receipt) (Outcome, Reason)
+	// Reads appends the keys of records that Execute will probably read or write, so that the ledger can fetch them early.
+	Reads func([]RecordKey, *Receipt) []RecordKey
 	// Right is what the key that signs must have, if not [MayPay].
 	Right Rights
 	// Spending returns what counts against that key's limits, and whose it would be. Without it that is every leg.
@@ -124,6 +126,17 @@ func (p *Purchase) kind() *Kind {
 		return &requestedKind
 	}
 	return &purchaseKind
+}
+
+// AppendLikelyReads appends the keys of records that a payment which its kind admits will probably need. They are only hints.
+func (r *Receipt) AppendLikelyReads(keys []RecordKey) []RecordKey {
+	if r.HasSigner() {
+		keys = append(keys, GrantKey(r.Payer, r.Signer))
+	}
+	if reads := r.Kind().Reads; reads != nil {
+		return reads(keys, r)
+	}
+	return keys
 }
 
 // Admits returns why no state could allow a payment of this kind with these terms in a version of the protocol, or nil.

@@ -51,6 +51,7 @@ var captureKind = Kind{
 	CheckIn:  checkFenceIn,
 	Spending: partsBeyondHold,
 	Execute:  executeCapture,
+	Reads:    appendCaptureReads,
 	Describe: func(r *Receipt) string { return "capture of " + r.captureTerms().hold.String() },
 	Leg: func(r *Receipt, i int) (Posting, bool) {
 		terms := r.captureTerms()
@@ -77,6 +78,7 @@ var releaseKind = Kind{
 		return Posting{From: r.captureTerms().from, To: r.Payee, Type: Noted}, i == 0
 	},
 	Execute:  executeCapture,
+	Reads:    appendCaptureReads,
 	Describe: func(r *Receipt) string { return "release of " + r.captureTerms().hold.String() },
 }
 
@@ -221,6 +223,11 @@ func partsBeyondHold(state View, r *Receipt) []Part {
 	exact, raised := terms.exactAndRaised()
 	others := slices.DeleteFunc(exact, hold.hasPartFor) // The hold's get their due, or the capture is declined.
 	return append(others, partsBeyond(raised, hold.PartsOf(r.Total()))...)
+}
+
+func appendCaptureReads(keys []RecordKey, r *Receipt) []RecordKey {
+	terms := r.captureTerms()
+	return appendHoldReads(keys, terms.hold, terms.from)
 }
 
 // executeCapture also executes a release, which takes nothing and does not keep the hold open.

@@ -24,6 +24,7 @@ var holdKind = Kind{
 	Check:   checkHold,
 	CheckIn: checkSaleIn,
 	Execute: executeHold,
+	Reads:   func(keys []RecordKey, r *Receipt) []RecordKey { return appendHoldReads(keys, r.ID, r.Payer) },
 	Spending: func(_ View, r *Receipt) []Part {
 		terms := r.saleTerms()
 		return append(terms.parts.list(), Part{r.Payee, terms.held - terms.parts.sum()})
@@ -39,6 +40,10 @@ var holdKind = Kind{
 // IsHold reports whether the purchase only reserves money. If its outcome is Paid, the hold is in place, and nobody has received anything.
 func (p *Purchase) IsHold() bool { return p.Details.code() == holdCode }
 
+func appendHoldReads(keys []RecordKey, hold ID, payer Address) []RecordKey {
+	return append(keys, HoldKey(hold), StandingTable.Key(payer[:]))
+}
+
 func checkHold(p *Purchase) error {
 	switch terms := p.saleTerms(); {
 	case terms.held == 0:
@@ -50,7 +55,7 @@ func checkHold(p *Purchase) error {
 	case terms.holdUntil.Time().Sub(p.Expiry.Time()) > MaxHold:
 		return fmt.Errorf("a hold can last at most %d days", MaxHold/(24*time.Hour))
 	default:
-		return cmp.Or(CheckPayee(p.Payee, terms.held), terms.parts.check(p.Payee), checkAttempt(p))
+		return cmp.Or(CheckPayee(p.Payee, terms.held), terms.parts.check(p.Payee), checkAttempt(p, &terms))
 	}
 }
 

@@ -15,7 +15,10 @@ var saleKind = Kind{
 		return ok && terms.holdUntil == 0
 	},
 	Allowed: func(r Rules) bool { return r.Sales },
-	Check:   func(p *Purchase) error { return cmp.Or(checkPaidParts(p, p.saleTerms().parts), checkAttempt(p)) },
+	Check: func(p *Purchase) error {
+		terms := p.saleTerms()
+		return cmp.Or(checkPaidParts(p, terms.parts), checkAttempt(p, &terms))
+	},
 	CheckIn: checkSaleIn,
 	Execute: payOnce,
 	Leg: func(r *Receipt, i int) (Posting, bool) {

@@ -78,12 +78,18 @@ func (r Request) FirstSlot() Slot { return cmp.Or(r.Since, r.Expiry).FirstSlot()
 
 // ID names the request by all its terms but the chain. A payment on any other terms pays another request.
 func (r Request) ID() Hash {
-	var buffer [128]byte
-	var nonce Salt
-	b := be.AppendUint64(append(buffer[:0], r.Payee[:]...), uint64(r.Amount))
+	var room [requestRoom]byte
+	return TagRequest.Sum(r.appendTerms(room[:0]))
+}
+
+// requestRoom holds the terms of nearly every request.
+const requestRoom = 192
+
+func (r *Request) appendTerms(b []byte) []byte {
+	b = be.AppendUint64(append(b, r.Payee[:]...), uint64(r.Amount))
 	b = append(be.AppendUint32(b, uint32(r.Expiry)), r.Salt[:]...)
 	b = append(be.AppendUint32(be.AppendUint32(b, uint32(r.Since)), r.HoldSeconds), r.openByte())
-	return TagRequest.Sum(appendReference(b, r.Reference), []byte(r.Parts.encoded), appendNonce(nonce[:0], r.Nonce))
+	return appendNonce(append(appendReference(b, r.Reference), r.Parts.encoded...), r.Nonce)
 }
 
 func (r Request) openByte() byte {
@@ -146,6 +152,12 @@ func ListParts(parts ...Part) PartList { return PartList{encodedParts(appendPart
 
 // List undoes ListParts.
 func (l PartList) List() []Part { return l.encoded.list() }
+
+// Len returns the number of parts.
+func (l PartList) Len() int { return l.encoded.len() }
+
+// At returns one of them.
+func (l PartList) At(i int) Part { return l.encoded.at(i) }
 
 // IsZero reports whether the list is empty.
 func (l PartList) IsZero() bool { return l.encoded == "" }

@@ -90,17 +90,19 @@ func (t requestTerms) encode() string {
 }
 
 func readRequestTerms(encoded string) (t requestTerms, wellFormed bool) {
+	if encoded == "" {
+		return t, false
+	}
 	f := fields{rest: encoded}
 	t = requestTerms{open: f.uint8(), extra: Amount(f.uint64()), retry: f.uint32(), since: Expiry(f.uint32()), until: Expiry(f.uint32())}
 	return t, f.done() && t != requestTerms{} && t.open <= 1 && (t.since == 0) == (t.until == 0)
 }
 
 // checkAttempt refuses a sale or a hold that claims to pay a request, on terms that no request has.
-func checkAttempt(p *Purchase) error {
-	sale := p.saleTerms()
+func checkAttempt(p *Purchase, sale *saleTerms) error {
 	switch terms, _ := readRequestTerms(sale.request); {
 	case p.Salt.MarksRequest():
-		return terms.check(p, &sale)
+		return terms.check(p, sale)
 	case sale.request != "" || sale.nonce != Salt{}:
 		return fmt.Errorf("the salt of a purchase that names a request must begin with %#x", RequestMark)
 	}

@@ -55,7 +55,7 @@ var layers = map[string][]string{
 }
 
 // pure code gets the time, its messages and its disk from its caller, so a simulation can run it.
-var pure = []string{"chain", "api", "internal/state/ancestry", "internal/state/indexrow", "internal/state/ledger", "internal/state/prints", "internal/state/receiptblock", "internal/state/replica", "internal/state/slicing", "internal/protocol", "internal/retry", "internal/verdict", "internal/apdu"}
+var pure = []string{"chain", "api", "internal/state/ancestry", "internal/state/indexrow", "internal/state/ledger", "internal/state/prints", "internal/state/receiptblock", "internal/state/replica", "internal/state/slicing", "internal/state/spare", "internal/protocol", "internal/retry", "internal/verdict", "internal/apdu"}
 
 var (
 	impureImports = []string{"net", "os", "syscall", "io/fs", "io/ioutil", "context", "crypto/rand", "crypto/tls", "golang.org/x/sys", "golang.org/x/sync"}

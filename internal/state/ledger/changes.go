@@ -17,12 +17,15 @@ type recordChanges struct {
 	// earliest is no later than any deadline among the records, or 0 if none has one.
 	earliest chain.Expiry
 	// sorted has the list in the order of the log. It belongs to Merge.
-	sorted []sortedChange
+	sorted []recordChange
 }
 
 type recordChange struct {
-	hash       uint64
-	start, end uint32 // in data
+	hash  uint64
+	start uint32 // in data
+	size  uint16
+	// fresh says that neither the base nor an earlier layer has the key, which spares Merge a search.
+	fresh bool
 }
 
 // reset empties the changes, and leaves room for as many as there were.
@@ -32,7 +35,9 @@ func (c *recordChanges) reset() {
 	c.data, c.list, c.sorted, c.earliest = c.data[:0], c.list[:0], c.sorted[:0], 0
 }
 
-func (c *recordChanges) at(i int) stored { return c.data[c.list[i].start:c.list[i].end] }
+func (c recordChange) in(data []byte) stored { return data[c.start:][:c.size] }
+
+func (c *recordChanges) at(i int) stored { return c.list[i].in(c.data) }
 
 func (c *recordChanges) place(key []byte, hash uint64) (int, bool) {
 	return c.places.find(uint32(hash), func(i int) bool { return bytes.Equal(c.at(i).key(), key) })
@@ -62,16 +67,37 @@ func (c *recordChanges) mayHave(hash uint64) bool {
 	return found
 }
 
+// mayHaveScarce is mayHave for a scarce key.
+func (c *recordChanges) mayHaveScarce(hash uint64) bool {
+	return filter(c.scarce[:]).mayHave(uint32(hash)) && c.mayHave(hash)
+}
+
 // set copies a record or a tombstone.
 func (c *recordChanges) set(s stored, hash uint64) {
-	i, known := c.place(s.key(), hash)
-	if !known {
-		i, c.list = len(c.list), append(c.list, recordChange{})
-		if c.places.add(uint32(hash), i); isScarce(s.key()) {
-			filter(c.scarce[:]).add(uint32(hash))
-		}
+	if i, known := c.place(s.key(), hash); known {
+		c.replace(i, s, hash)
+	} else {
+		c.add(s, hash)
 	}
-	c.list[i] = recordChange{hash, uint32(len(c.data)), uint32(len(c.data) + len(s))}
+}
+
+// add is set for a key that has no change yet.
+func (c *recordChanges) add(s stored, hash uint64) {
+	if c.places.add(uint32(hash), len(c.list)); isScarce(s.key()) {
+		filter(c.scarce[:]).add(uint32(hash))
+	}
+	c.list = append(c.list, recordChange{})
+	c.replace(len(c.list)-1, s, hash)
+}
+
+// addFresh is add for a record whose key no earlier state has either.
+func (c *recordChanges) addFresh(s stored, hash uint64) {
+	c.add(s, hash)
+	c.list[len(c.list)-1].fresh = true
+}
+
+func (c *recordChanges) replace(i int, s stored, hash uint64) {
+	c.list[i] = recordChange{hash: hash, start: uint32(len(c.data)), size: uint16(len(s))}
 	c.data = append(c.data, s...)
 	if s.orNone().isOwned() {
 		c.earliest = earlier(c.earliest, s.deadline())

@@ -3,9 +3,9 @@ package ledger
 import (
 	"errors"
 	"runtime"
-	"sync"
 
 	"kestrel/chain"
+	"kestrel/internal/state/spare"
 )
 
 // ErrFalseReceipt is wrapped by the error about an outcome that execution does not give.
@@ -60,6 +60,8 @@ type execution struct {
 	preview *preview
 	staged  staging
 	arena   arena
+	// redone is the use of a key whose trial did not hold.
+	redone effect
 	// limitedKey says that its key has a budget.
 	limitedKey bool
 	// unsure says that the payment has learnt something that a trial cannot vouch for.
@@ -72,23 +74,39 @@ type execution struct {
 	buffer  []byte
 }
 
-var idleExecutions = sync.Pool{New: func() any { return new(execution) }}
+var idleExecution spare.One[execution]
 
 // release lets go of all but the execution's own memory.
 func (x *execution) release() { x.ledger, x.layer, x.receipt = nil, nil, nil }
 
-// warm reads the cells that some payments will write, so that the cache misses overlap.
-func (t *tables) warm(previews []preview) {
+// warm reads what a run of payments will need in their turn, and the cells that they will write, so that the cache misses overlap.
+// Another processor has made the previews and the trials, and no loop here branches on them.
+func (t *tables) warm(previews []preview, run *trials) {
 	var sum uint64
+	b := &t.balances
 	for i := range previews {
-		p, b := &previews[i], &t.balances
+		p := &previews[i]
 		payer, payee := b.home(hashAccount(p.sides[0].number)), b.home(hashAccount(p.sides[1].number))
 		sum += t.settled.places.peek(p.idHash) + uint64(b.cells[payer].balance+b.cells[payee].balance)
-		if p.trial != nil {
-			for _, hash := range p.trial.reads {
-				sum += t.records.places.peek(uint32(hash))
-			}
-		}
+	}
+	for i := range run.shortcuts {
+		s := &run.shortcuts[i]
+		sum += uint64(s.amount) + s.obstacles[1] + t.records.places.peek(uint32(s.record.hash))
+	}
+	for _, hash := range run.arena.reads {
+		sum += t.records.places.peek(uint32(hash))
+	}
+	for i := range run.arena.accounts {
+		sum += uint64(b.cells[b.home(hashAccount(run.arena.accounts[i].before.number))].balance)
+	}
+	for i := range run.effects {
+		sum += run.effects[i].stored + uint64(len(run.effects[i].accounts))
+	}
+	for i := range run.arena.writes {
+		sum += run.arena.writes[i].hash
+	}
+	for i := 0; i < len(run.arena.encoded); i += cacheLine {
+		sum += uint64(run.arena.encoded[i])
 	}
 	runtime.KeepAlive(sum)
 }
@@ -103,6 +121,10 @@ func (x *execution) execute(r *chain.Receipt, p *preview, index uint32) (outcome
 		return chain.Duplicate, 0
 	case p.plain && x.postPlain(r.Amount, p):
 		outcome = chain.Paid
+	case p.shortcut != nil:
+		if outcome, reason = x.takeShortcut(r, p); outcome == 0 {
+			outcome, reason = x.decide(r.Kind(), r, p)
+		}
 	case p.trial != nil && x.holds(p.trial):
 		x.applyTrial(p.trial)
 		outcome = chain.Paid

@@ -25,12 +25,15 @@ type guesses struct {
 // guesser has the guesses about scarce keys apart, since those have a filter of their own.
 type guesser struct{ scarce, others guesses }
 
-func (g *guesser) note(key []byte, hash uint64, p *preview) {
+// note returns the key's hash.
+func (g *guesser) note(key []byte, p *preview) uint64 {
+	hash := hashKey(key)
 	list := &g.others
 	if isScarce(key) {
 		list = &g.scarce
 	}
 	list.hashes, list.previews = append(list.hashes, hash), append(list.previews, p)
+	return hash
 }
 
 // check drops the trials that may have guessed wrong after a layer, and then forgets all guesses.
@@ -55,7 +58,7 @@ func (g *guesses) check(l *Ledger, at *Layer, filterOf func(*Layer) filter) {
 			}
 			for _, i := range likely {
 				if layer.records.mayHave(hashes[i]) {
-					previews[i].trial = nil
+					previews[i].distrust()
 				}
 			}
 		}
@@ -63,7 +66,7 @@ func (g *guesses) check(l *Ledger, at *Layer, filterOf func(*Layer) filter) {
 		l.records.index.warm(hashes)
 		for i, hash := range hashes {
 			if _, found := l.records.index.find(hash, nil); found {
-				previews[i].trial = nil
+				previews[i].distrust()
 			}
 		}
 		previews = previews[len(hashes):]

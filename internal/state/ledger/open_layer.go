@@ -17,7 +17,7 @@ type OpenLayer struct {
 
 // Begin opens a partial block on top of parent. It has room for so many payments, and makes more if it must.
 func (l Executor) Begin(parent *Layer, committee *chain.Committee, slot chain.Slot, room int) *OpenLayer {
-	x := idleExecutions.Get().(*execution)
+	x := idleExecution.Get()
 	x.ledger, x.layer, x.created = l.Ledger, parent.child(committee, l.past, slot, room), 0
 	x.begin(&noReceipt, &noPreview)
 	chain.CountHalt(x, parent.slot)
@@ -61,9 +61,6 @@ func (o *OpenLayer) run(receipts []chain.Receipt, parties []Parties, fill Fill, 
 	x.layer.widenFilter(o.count + len(receipts))
 	x.previewAll(o.untouched, receipts, parties, fill, func(first, end int) {
 		for i := first; i < end && err == nil; i++ {
-			if i%warmRun == 0 {
-				x.layer.warm(x.previews[i:min(i+warmRun, end)])
-			}
 			outcome, reason := x.execute(&receipts[i], &x.previews[i], uint32(o.count+i))
 			err = report(i, outcome, reason)
 		}
@@ -78,7 +75,7 @@ func (o *OpenLayer) Close() *Layer {
 	x.triedOn = x.terms() // Expiries are tried on the layer as it now is.
 	x.sweep(o.count)
 	x.release()
-	idleExecutions.Put(x)
+	idleExecution.Put(x)
 	o.x = nil
 	return layer
 }

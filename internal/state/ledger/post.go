@@ -141,3 +141,30 @@ func (x *execution) postPlain(amount chain.Amount, p *preview) (paid bool) {
 	to.balance += amount
 	return true
 }
+
+// postShortcut is postPlain for a payment with a shortcut. It returns no outcome if a rule may forbid it, unless that is plain to see.
+func (x *execution) postShortcut(p *preview) (chain.Outcome, chain.Reason) {
+	s, layer := p.shortcut, x.layer
+	layer.balances.reserve(2 + len(s.parts))
+	from, to := layer.claim(&p.sides[0]), layer.claim(&p.sides[1])
+	var others [chain.MaxParts]*balanceCell
+	flags := from.flags | to.flags
+	for i := range s.parts {
+		others[i] = layer.claim(&s.parts[i].to)
+		flags |= others[i].flags
+	}
+	switch {
+	case flags != 0:
+		return 0, 0
+	case from.balance < s.amount && !s.Fenced:
+		return chain.Declined, chain.InsufficientFunds
+	case from.balance < s.total || x.belowReserve(from.number, from.balance-s.total):
+		return 0, 0
+	}
+	from.balance -= s.total
+	to.balance += s.amount
+	for i := range s.parts {
+		others[i].balance += s.parts[i].amount
+	}
+	return chain.Paid, 0
+}

@@ -19,13 +19,19 @@ type preview struct {
 	plain bool
 	// trial, if not nil, is the effect that the payment would have if it came first.
 	trial *effect
+	// shortcut, if not nil, comes before all else.
+	shortcut *shortcut
 }
+
+func (p *preview) flags() chain.Flags { return p.sides[0].flags | p.sides[1].flags }
+
+// distrust has the payment execute in its turn.
+func (p *preview) distrust() { p.trial, p.shortcut = nil, nil }
 
 const (
 	// previewRun is how many payments take each step of their look-ups together, which lets the cache misses overlap.
-	previewRun = 512
-	// shortRun takes its place for a few payments, such as the last of a partial block, so that those too are spread.
-	shortRun = 128
+	// No payment executes before the first run is ready, so it is no longer than that needs.
+	previewRun = 128
 	// fewestSpreadRuns is how many runs are worth waking other processors for.
 	fewestSpreadRuns = 4
 )
@@ -42,7 +48,7 @@ func (x *execution) previewInRuns(items, perRun int, set func(t *trials, first, 
 	spread(runs, func(run int) {
 		t := x.runs[run]
 		defer t.release()
-		t.ledger, t.layer, t.effects = x.ledger, x.layer, t.effects[:0]
+		t.ledger, t.layer, t.effects, t.shortcuts = x.ledger, x.layer, t.effects[:0], t.shortcuts[:0]
 		t.arena.reset()
 		set(t, run*perRun, min((run+1)*perRun, items))
 	})
@@ -50,12 +56,8 @@ func (x *execution) previewInRuns(items, perRun int, set func(t *trials, first, 
 
 // previewAll previews the payments side by side. Meanwhile it has each run executed, as soon as those before it have been.
 func (x *execution) previewAll(untouched *Layer, receipts []chain.Receipt, parties []Parties, fill Fill, execute func(first, end int)) {
-	perRun := previewRun
-	if len(receipts) < 2*fewestSpreadRuns*previewRun {
-		perRun = shortRun
-	}
-	order := sequencer{ready: make([]bool, (len(receipts)+perRun-1)/perRun)}
-	x.previewInRuns(len(receipts), perRun, func(t *trials, first, end int) {
+	order := sequencer{ready: make([]bool, (len(receipts)+previewRun-1)/previewRun)}
+	x.previewInRuns(len(receipts), previewRun, func(t *trials, first, end int) {
 		if t.layer = untouched; fill != nil {
 			fill(first, end)
 		}
@@ -66,7 +68,11 @@ func (x *execution) previewAll(untouched *Layer, receipts []chain.Receipt, parti
 		x.ledger.previewDuplicates(untouched.parent, previews, receipts[first:end])
 		x.ledger.previewFunds(untouched.parent, previews)
 		t.tryPayments(previews, receipts[first:end])
-		order.offer(first/perRun, func(run int) { execute(run*perRun, min((run+1)*perRun, len(receipts))) })
+		order.offer(first/previewRun, func(run int) {
+			first, end := run*previewRun, min((run+1)*previewRun, len(receipts))
+			x.layer.warm(x.previews[first:end], x.runs[run])
+			execute(first, end)
+		})
 	})
 }
 

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"bytes"
-	"cmp"
 	"runtime"
 	"slices"
 
@@ -15,39 +14,11 @@ const mergedPerStep, recordWeight = 2048, 4
 // A recordMerger makes one partial block's changes in the log of records, a little at a time.
 type recordMerger struct {
 	// left holds the changes that are yet to be made.
-	left []sortedChange
+	left []recordChange
 	data []byte
 	slot chain.Slot
 	// These count the bytes that have been appended and killed, and that no purge or compaction has answered yet.
 	added, died int
-}
-
-// A sortedChange has the start of a change's bytes, which is nearly always enough to sort it.
-type sortedChange struct {
-	high, low uint64
-	recordChange
-}
-
-// sort sets sorted, unless it has.
-func (c *recordChanges) sort() {
-	if len(c.sorted) == len(c.list) {
-		return
-	}
-	c.sorted = resized(c.sorted, len(c.list))
-	for i := range c.sorted {
-		var start [16]byte
-		copy(start[:], c.at(i))
-		c.sorted[i] = sortedChange{be.Uint64(start[:]), be.Uint64(start[8:]), c.list[i]}
-	}
-	slices.SortFunc(c.sorted, func(a, b sortedChange) int {
-		if a.high != b.high {
-			return cmp.Compare(a.high, b.high)
-		}
-		if a.low != b.low {
-			return cmp.Compare(a.low, b.low)
-		}
-		return compareStored(c.data[a.start:a.end], c.data[b.start:b.end])
-	})
 }
 
 // merge makes one partial block's changes. The index must have room for its putKeys.
@@ -71,15 +42,9 @@ func (m *recordMerger) step(r *recordLog, budget *int) {
 	taken := m.left[:min(len(m.left), *budget/recordWeight)]
 	m.left, *budget = m.left[len(taken):], *budget-recordWeight*len(taken)
 	for run := range slices.Chunk(taken, warmRun) {
-		var hashes [warmRun]uint64
-		var sum byte
-		for i, change := range run {
-			hashes[i], sum = change.hash, sum+m.data[change.start]+m.data[change.end-1]
-		}
-		runtime.KeepAlive(sum)
-		r.warm(hashes[:len(run)])
+		m.warm(r, run)
 		for _, change := range run {
-			added, died := r.set(m.data[change.start:change.end], change.hash)
+			added, died := r.set(change.in(m.data), change.hash, change.fresh)
 			m.added, m.died = m.added+added, m.died+died
 		}
 	}
@@ -100,6 +65,21 @@ func (m *recordMerger) step(r *recordLog, budget *int) {
 	}
 }
 
+// warm reads what making up to warmRun changes will.
+func (m *recordMerger) warm(r *recordLog, run []recordChange) {
+	var fresh, others [warmRun]uint64
+	var sum byte
+	freshCount := 0
+	for i, change := range run {
+		s := change.in(m.data)
+		fresh[freshCount], others[i-freshCount], sum = change.hash, change.hash, sum+s[0]+s[len(s)-1]
+		freshCount += oneIf(change.fresh)
+	}
+	runtime.KeepAlive(sum)
+	r.index.warm(fresh[:freshCount])
+	r.warm(others[:len(run)-freshCount])
+}
+
 // warm reads what finding up to warmRun keys will, one step for all at a time, so that the cache misses overlap.
 func (r *recordLog) warm(hashes []uint64) {
 	var room [warmRun]location
@@ -112,9 +92,12 @@ func (r *recordLog) warm(hashes []uint64) {
 }
 
 // set takes a record or a tombstone, and returns how many bytes it has appended and killed.
-func (r *recordLog) set(s stored, hash uint64) (added, died int) {
-	r.tree = nil
-	was, old := r.find(s.key(), hash)
+func (r *recordLog) set(s stored, hash uint64, fresh bool) (added, died int) {
+	var was location
+	var old stored
+	if r.tree = nil; !fresh {
+		was, old = r.find(s.key(), hash)
+	}
 	switch s = s.orNone(); {
 	case bytes.Equal(s, old):
 		return 0, 0

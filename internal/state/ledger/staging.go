@@ -68,18 +68,25 @@ func (x *execution) find(address *chain.Address) *stagedAccount {
 	if s.missed && s.absent == *address {
 		return nil
 	}
-	if c := x.seen.find(address); c != nil {
-		return s.add(address, c.number, c.funds())
-	}
-	number, exists := x.ledger.find(x.layer, *address)
-	if !exists {
+	c := x.search(address)
+	if !c.taken {
 		x.unsure = x.unsure || s.missed // A trial remembers only one.
 		s.missed, s.absent = true, *address
 		return nil
 	}
-	a := s.add(address, number, x.ledger.funds(x.layer, number))
-	x.seen.note(address, a.before)
-	return a
+	return s.add(address, c.number, c.funds())
+}
+
+// search returns an account as it is in the layer. The cell is not taken if there is none.
+func (x *execution) search(address *chain.Address) (c balanceCell) {
+	if seen := x.seen.find(address); seen != nil {
+		return *seen
+	}
+	if c.number, c.taken = x.ledger.find(x.layer, *address); c.taken {
+		c.set(x.ledger.funds(x.layer, c.number))
+		x.seen.note(address, c)
+	}
+	return c
 }
 
 func (s *staging) add(address *chain.Address, number account, f funds) *stagedAccount {
@@ -141,10 +148,10 @@ func (x *execution) current(key chain.RecordKey) stored {
 		return r.after.orNone()
 	}
 	if len(x.arena.reads) == x.staged.firstRead || key != x.staged.lastKey {
-		if hash := hashKey(encoded); x.guesser != nil && isSeldomFound(encoded) {
-			x.guesser.note(encoded, hash, x.preview)
-			x.noteRead(key, hash, nil)
+		if x.guesser != nil && isSeldomFound(encoded) {
+			x.noteRead(key, x.guesser.note(encoded, x.preview), nil)
 		} else {
+			hash := hashKey(encoded)
 			x.noteRead(key, hash, x.ledger.storedAt(x.layer, encoded, hash))
 		}
 	}

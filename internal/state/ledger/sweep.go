@@ -16,7 +16,7 @@ func (x *execution) sweep(payments int) {
 	x.previewInRuns(len(due), warmRun, func(t *trials, first, end int) { t.tryExpiries(x.previews[first:end], due[first:end]) })
 	for i, s := range due {
 		if i%warmRun == 0 {
-			layer.warm(x.previews[i:min(i+warmRun, len(due))])
+			layer.warm(x.previews[i:min(i+warmRun, len(due))], x.runs[i/warmRun])
 		}
 		if trial := x.previews[i].trial; trial != nil && x.holds(trial) {
 			x.applyTrial(trial)

@@ -15,14 +15,22 @@ type trials struct {
 	effects []effect
 	guessed guesser
 	others  seenAccounts
+	// shortcuts never moves while previews point into it.
+	shortcuts []shortcut
+	credits   []credit
 }
 
 func (t *trials) tryPayments(previews []preview, receipts []chain.Receipt) {
 	t.guesser, t.seen = &t.guessed, &t.others
 	clear(t.others[:])
+	t.drawShortcuts(previews, receipts)
+	t.warmRecords(previews, receipts)
 	for i := range previews {
-		p := &previews[i]
-		if quick := p.plain && p.sides[0].flags|p.sides[1].flags == 0; p.outcome == 0 && !quick && t.try(&receipts[i], p) {
+		r, p := &receipts[i], &previews[i]
+		if p.outcome != 0 || p.plain && p.flags() == 0 || p.shortcut != nil && t.completeShortcut(r, p) {
+			continue
+		}
+		if p.shortcut = nil; t.try(r, p) {
 			t.keep(p)
 		}
 	}
@@ -38,8 +46,11 @@ func (t *trials) try(r *chain.Receipt, p *preview) bool {
 	}
 	t.unsure = false
 	outcome, _ := t.stagePayment(kind, r, p)
-	sweeps := func(r stagedRecord) bool { return r.before.isDue(t.layer.slot) }
-	return outcome == chain.Paid && t.chargeOwners() == 0 && !t.unsure && !slices.ContainsFunc(t.staged.records, sweeps)
+	return outcome == chain.Paid && t.chargeOwners() == 0 && !t.unsure && !t.replacesDueRecord()
+}
+
+func (x *execution) replacesDueRecord() bool {
+	return slices.ContainsFunc(x.staged.records, func(r stagedRecord) bool { return r.before.isDue(x.layer.slot) })
 }
 
 // keep makes what is staged a preview's trial.

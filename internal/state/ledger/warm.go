@@ -12,6 +12,8 @@ import (
 // many payments lets the misses overlap, provided that the loop is short and does not branch on what it reads.
 const warmRun = 64
 
+const cacheLine = 64
+
 // findAll sets the hints of up to 2*warmRun addresses, and to 0 for those without an account.
 func (a *accounts) findAll(hints []Hint, addresses []*chain.Address) {
 	var later [2 * warmRun]uint8

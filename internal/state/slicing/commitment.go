@@ -2,9 +2,9 @@ package slicing
 
 import (
 	"slices"
-	"sync"
 
 	"kestrel/chain"
+	"kestrel/internal/state/spare"
 )
 
 // SideBySide makes the calls for 0 to n-1, perhaps at once, and returns when all have.
@@ -16,11 +16,11 @@ type Commitment struct {
 	listing *listing
 }
 
-var idleListings = sync.Pool{New: func() any { return new(listing) }}
+var idleListing spare.One[listing]
 
 // Begin returns the commitment of the next partial block. It may be dropped unfinished.
 func (d *Directory) Begin() *Commitment {
-	l := idleListings.Get().(*listing)
+	l := idleListing.Get()
 	l.reset()
 	return &Commitment{d, l}
 }
@@ -49,7 +49,7 @@ func (c *Commitment) Finish(seq uint64, receipts []chain.Receipt, each SideBySid
 }
 
 func (c *Commitment) release() {
-	idleListings.Put(c.listing)
+	idleListing.Put(c.listing)
 	c.listing = nil
 }
 
