@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
+	"strings"
 )
 
 // Details are the terms that only one [Kind] understands, in that kind's encoding. Ids, signatures, sub-blocks, stored
@@ -20,8 +21,9 @@ func NewDetails(kind *Kind, data []byte) (Details, error) {
 	return parseDetails(append([]byte{kind.Code}, data...))
 }
 
-func parseDetails(encoded []byte) (Details, error) {
-	details := Details{string(encoded)}
+func parseDetails(encoded []byte) (Details, error) { return checkDetails(Details{string(encoded)}) }
+
+func checkDetails(details Details) (Details, error) {
 	switch kind := details.Kind(); {
 	case kind == nil:
 		return Details{}, fmt.Errorf("%w: unknown kind of payment", ErrMalformed)
@@ -64,9 +66,25 @@ func (t Details) Append(b []byte) []byte {
 }
 
 // Read reads what Append wrote.
-func (t *Details) Read(d *Decoder) {
+func (t *Details) Read(d *Decoder) { t.set(d, string(takeDetails(d))) }
+
+// ReadInto is Read for many details that are dropped together. They share the memory of texts, which spares the collector as many objects.
+func (t *Details) ReadInto(d *Decoder, texts *strings.Builder) {
+	const shared = 2048
+	encoded := takeDetails(d)
+	if texts.Cap()-texts.Len() < len(encoded) {
+		texts.Reset()
+		texts.Grow(max(len(encoded), min(len(encoded)+d.Left(), shared)))
+	}
+	texts.Write(encoded)
+	t.set(d, texts.String()[texts.Len()-len(encoded):])
+}
+
+func takeDetails(d *Decoder) []byte { return d.Take(int(min(d.Uvarint(), 1<<30))) }
+
+func (t *Details) set(d *Decoder, encoded string) {
 	var err error
-	*t, err = parseDetails(d.Take(int(min(d.Uvarint(), 1<<30))))
+	*t, err = checkDetails(Details{encoded})
 	d.Require(err == nil, "an unknown kind of payment, or bad details")
 }
 

@@ -74,7 +74,7 @@ func (id *ID) label(expiry Expiry) {
 
 // identifyAll is [Purchase.ID] for so many purchases. at returns the place for each one's id, or nil to leave it out.
 func identifyAll(chain Hash, count int, at func(i int) (*ID, *Purchase)) {
-	var fields [maxTermsSize]byte
+	var fields [maxTermsSize + 256]byte // Few details are longer.
 	sums := NewSums()
 	for i := range count {
 		if id, p := at(i); id != nil {

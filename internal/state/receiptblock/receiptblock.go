@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 
 	"kestrel/chain"
 	"kestrel/internal/state/ledger"
@@ -109,6 +110,7 @@ type Reader struct {
 // It also leaves to Name the addresses that are given by number, except for those that it needs itself, and reports whether it knew those.
 func (from Reader) Read(d *chain.Decoder, receipts []chain.Receipt, parties []ledger.Parties, slot chain.Slot) (named bool) {
 	lengths := make([]uint8, len(receipts))
+	var details strings.Builder
 	named = true
 	for i := range receipts {
 		r, packed := &receipts[i], d.Uvarint()
@@ -138,7 +140,7 @@ func (from Reader) Read(d *chain.Decoder, receipts []chain.Receipt, parties []le
 		switch {
 		case form >= formDetailed:
 			length = form - formDetailed
-			if r.Details.Read(d); r.Details.OfRefund() {
+			if r.Details.ReadInto(d, &details); r.Details.OfRefund() {
 				r.Refunds = chain.ReadID(d)
 			}
 		case form >= formRefund:

@@ -111,6 +111,16 @@ func (a *assembly) addDecoded(f Decoded) error {
 	return a.layer.Verify(receipts, parties, func(first, end int) { a.replica.ledger.Complete(parties[first:end], receipts[first:end]) })
 }
 
+// addLast is addDecoded for a whole partial block. Its outcomes are stated, so they are sorted into slices while they are checked.
+func (a *assembly) addLast(f Decoded) (err error) {
+	a.replica.bothIf(len(f.Receipts)-len(a.receipts) >= shareLength, func() { err = a.addDecoded(f) }, func() {
+		if a.slices != nil {
+			a.slices.Add(f.Receipts, a.replica.sideBySide)
+		}
+	})
+	return err
+}
+
 // settleShares finds the roots and the runs of the first so many payments, which end a share or the partial block.
 func (a *assembly) settleShares(payments int) {
 	done := len(a.roots)
@@ -144,17 +154,11 @@ func (a *assembly) finish() *Executed {
 // close is the assembly's last use. Of the header it sets only Ancestors and Extension.
 func (a *assembly) close() *Executed {
 	executed := &Executed{Frame: chain.Frame{Receipts: a.receipts}, homes: a.parent.homes, parties: a.parties, runs: a.runs, ancestors: a.ancestors}
-	jobs := []func(){func() { executed.layer = a.layer.Close() }, func() {
+	a.replica.bothIf(len(a.receipts) >= shareLength, func() { executed.layer = a.layer.Close() }, func() {
 		if a.slices != nil {
 			executed.Header.Extension, executed.homes = a.slices.Finish(a.parent.layer.Seq()+1, a.receipts, a.replica.sideBySide)
 		}
-	}}
-	if len(a.receipts) < shareLength {
-		jobs[0]()
-		jobs[1]()
-	} else {
-		a.replica.sideBySide(len(jobs), func(i int) { jobs[i]() })
-	}
+	})
 	executed.governance, executed.Header.Ancestors = executed.layer.Governance(), a.ancestors.Root()
 	return executed
 }

@@ -55,19 +55,27 @@ type ReceiptDecoder interface {
 // that it has yet to open. Such a frame has no receipts until Writer.Complete, and nothing but their form has been checked.
 type Decoded struct {
 	*chain.Frame
-	parties []ledger.Parties
-	// postponed is the encoding of the receipts that Complete has yet to read, in runs of so many.
-	postponed []byte
-	runLength int
-	// unread takes their place in a frame from [InRuns].
+	parties   []ledger.Parties
+	postponed *postponement
+	// unread takes its place in a frame from [InRuns].
 	unread [][]byte
-	// roots are those of the receipts' shares, and runs is their encoding if they came in runs.
+	// roots are those of the receipts' shares, and runs is their encoding if they came in runs, as they also do from a disk.
 	roots []chain.Hash
 	runs  []receiptblock.Run
 	// cut is set by [Sliced.DecodeCut].
 	cut *slicing.Cut
 	// checkedBy is the committee by whose version the header's commitments have been checked, or nil.
 	checkedBy *chain.Committee
+}
+
+// A postponement is what decoding has left to Complete.
+type postponement struct {
+	// read lacks the addresses, ids and roots of the unnamed shares.
+	read    Decoded
+	unnamed []int
+	// encoded takes their place if a transfer could not be read without its payer. It has the receipts in runs of so many.
+	encoded   []byte
+	runLength int
 }
 
 // Postponed reports whether the frame is still without its receipts.
@@ -92,36 +100,72 @@ func (r *Writer) Complete(parent *Executed, frame Decoded) (Decoded, error) {
 	} else if frame.unread != nil {
 		return r.completeRuns(parent, frame)
 	}
-	frame, err := r.decode(parent, &frame.Header, frame.postponed, frame.runLength)
+	p := frame.postponed
+	if p.encoded == nil {
+		return r.identifyRest(parent, p)
+	}
+	frame, err := r.decode(parent, &frame.Header, p.encoded, p.runLength)
 	if err == nil && frame.Postponed() {
 		return Decoded{}, errNoSuchAccount
 	}
 	return frame, err
 }
 
+// identifyRest can be called again, whether it has failed or not.
+func (bs *Blocks) identifyRest(parent *Executed, p *postponement) (Decoded, error) {
+	f := p.read
+	if f.parties = slices.Clone(f.parties); len(bs.identifyShares(parent, f, p.unnamed)) > 0 {
+		return Decoded{}, errNoSuchAccount
+	}
+	f, err := bs.checkReceipts(f)
+	if err == nil {
+		p.read, p.unnamed = f, nil
+	}
+	return f, err
+}
+
 var errNoSuchAccount = fmt.Errorf("%w: a receipt has the number of no account", chain.ErrMalformed)
 
 // decode reads a header's receipts, which lie in runs of so many. It knows the accounts of parent, or if that is nil of the final block.
-func (bs *Blocks) decode(parent *Executed, h *chain.Header, data []byte, runLength int) (Decoded, error) {
+func (bs *Blocks) decode(parent *Executed, h *chain.Header, data []byte, perRun int) (Decoded, error) {
 	count := int(h.Count)
 	if err := receiptblock.CheckSize(count, len(data)); err != nil {
 		return Decoded{}, err
 	}
-	f, d := &chain.Frame{Header: *h, Receipts: make([]chain.Receipt, count)}, chain.NewDecoder(data)
-	parties, named := make([]ledger.Parties, count), true
+	f := Decoded{Frame: &chain.Frame{Header: *h, Receipts: make([]chain.Receipt, count)}, parties: make([]ledger.Parties, count), roots: make([]chain.Hash, shareCount(count))}
+	d, named := chain.NewDecoder(data), true
 	bs.touch(f.Receipts)
-	for first := 0; first < count; first += runLength {
-		end := min(first+runLength, count)
-		named = bs.readReceipts(d, parent, f.Receipts[first:end], parties[first:end], h.Slot) && named
+	for first := 0; first < count; first += perRun {
+		end, start := min(first+perRun, count), len(data)-d.Left()
+		named = bs.readReceipts(d, parent, f.Receipts[first:end], f.parties[first:end], h.Slot) && named
+		if perRun == runLength && !d.Failed() { // Adopt stores them as they are.
+			f.runs = append(f.runs, receiptblock.RunOf(slices.Clone(data[start:len(data)-d.Left()]), f.Receipts[first:end]))
+		}
 	}
 	if err := d.Finish(); err != nil {
 		return Decoded{}, err
 	}
-	decoded := Decoded{Frame: f, parties: parties, roots: make([]chain.Hash, shareCount(count))}
-	if !named || !bs.allShares(0, count, func(share int) bool { return bs.identify(parent, decoded, share) }) {
-		return Decoded{Frame: &chain.Frame{Header: *h}, postponed: slices.Clone(data), runLength: runLength}, nil
+	later := Decoded{Frame: &chain.Frame{Header: *h}}
+	if !named {
+		later.postponed = &postponement{encoded: slices.Clone(data), runLength: perRun}
+		return later, nil
 	}
-	return bs.checkReceipts(decoded)
+	all := make([]int, len(f.roots))
+	for share := range all {
+		all[share] = share
+	}
+	if unnamed := bs.identifyShares(parent, f, all); len(unnamed) > 0 {
+		later.postponed = &postponement{read: f, unnamed: unnamed}
+		return later, nil
+	}
+	return bs.checkReceipts(f)
+}
+
+// identifyShares returns those for which identify fails.
+func (bs *Blocks) identifyShares(parent *Executed, f Decoded, shares []int) (unnamed []int) {
+	named := make([]bool, len(f.roots))
+	bs.sideBySide(len(shares), func(i int) { named[shares[i]] = bs.identify(parent, f, shares[i]) })
+	return slices.DeleteFunc(slices.Clone(shares), func(share int) bool { return named[share] })
 }
 
 // checkReceipts fails unless the receipts that have been identified are those of the header.

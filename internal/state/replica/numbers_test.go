@@ -73,6 +73,9 @@ func replayAhead(t *testing.T, network *chaintest.Network, want []*chain.Frame, 
 		}
 	}
 	for i, frame := range decoded {
+		for _, parent := range []*replica.Executed{follower.Final(), follower.Head()}[:i%3] { // An earlier call must not spoil the frame, whether it fails or not.
+			_, _ = follower.Complete(parent, frame)
+		}
 		executed, err := follower.VerifyDecoded(follower.Head(), frame)
 		if err != nil || !reflect.DeepEqual(&executed.Frame, want[i]) {
 			t.Fatalf("partial block %d came back as %+v, %v", want[i].Header.Seq, executed, err)

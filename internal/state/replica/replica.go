@@ -204,7 +204,7 @@ func (r *Writer) VerifyDecoded(parent *Executed, frame Decoded) (*Executed, erro
 	r.executing.Lock()
 	defer r.executing.Unlock()
 	a := r.streamedFor(site{parent, committee, frame.Header.Slot}, frame)
-	if err := a.addDecoded(frame); err != nil {
+	if err := a.addLast(frame); err != nil {
 		return nil, fmt.Errorf("partial block %d: %w", frame.Header.Seq, err)
 	}
 	executed := a.close()

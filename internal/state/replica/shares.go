@@ -39,6 +39,16 @@ func (f *folder) allShares(skipped, payments int, work func(share int) (ok bool)
 	return !failed.Load()
 }
 
+// bothIf makes two calls, side by side if that is worth it.
+func (f *folder) bothIf(worthIt bool, first, second func()) {
+	if calls := [...]func(){first, second}; worthIt {
+		f.sideBySide(len(calls), func(i int) { calls[i]() })
+	} else {
+		first()
+		second()
+	}
+}
+
 // These hold room for the work on one share.
 var (
 	idleBuffers = sync.Pool{New: func() any { return new([]byte) }}
