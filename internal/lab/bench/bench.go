@@ -70,6 +70,7 @@ type run struct {
 	sliced      SlicedCosts
 	loadCPU     time.Duration
 	hosts       []HostTime
+	startups    []devnet.Startup
 	// ethereumAccounts is how many accounts pay the transfers.
 	ethereumAccounts int
 }
@@ -211,6 +212,7 @@ func (r *run) measure(ctx context.Context, history io.Writer) (_ *Report, err er
 		return nil, err
 	}
 	results := r.load.Stop(ctx)
+	r.startups = devnet.StartupsSince(r.start, r.network.Nodes())
 	for i := range r.injections {
 		r.load.Record(r.injections[i].record())
 	}
@@ -226,7 +228,8 @@ func (r *run) measure(ctx context.Context, history io.Writer) (_ *Report, err er
 	}
 	report := r.report(results, usage)
 	report.Proven, report.Sealed = proven, r.sealLag
-	report.Waits, err = waittrace.Explain(r.start, results.Samples, r.network.Path("logs"))
+	waits, err := waittrace.Explain(r.start, r.Scenario.Map, results.Samples, r.network.Path("logs"))
+	report.AddWaits(waits)
 	return report, err
 }
 

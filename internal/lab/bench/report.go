@@ -29,6 +29,12 @@ type Report struct {
 	Waits *waittrace.Report `json:"waits,omitempty"`
 	// Hosts is empty where the system does not count stolen time.
 	Hosts []HostTime `json:"hosts,omitempty"`
+	// Cores is how many each node used on average during the load, by its name.
+	Cores map[string]float64 `json:"cores,omitempty"`
+	// Laggards are the nodes that were most often the last to show a partial block.
+	Laggards []Laggard `json:"laggards,omitempty"`
+	// Restarts has each start of a node after the load's.
+	Restarts []Restart `json:"restarts,omitempty"`
 
 	Setting Setting `json:"setting"`
 	Seed    uint64  `json:"seed"`
@@ -96,6 +102,7 @@ func (r *run) report(results *load.Results, usage map[string]devnet.Usage) *Repo
 	}
 	report := &Report{Summary: results.Summary(targeted), Setting: r.setting(), Hosts: r.hosts, Seed: r.Seed, TillStorm: r.stormServed, Faults: make([]FaultReport, len(r.injections))}
 	report.Spans, report.Events = results.Spans(r.Spans, targeted), results.Events(r.Spans, targeted)
+	report.Cores, report.Restarts = coresOf(usage, results.Duration), restartsOf(r.startups, r.start)
 	payments := report.Paid + report.Declined
 	report.CPU.Validator, report.Memory.Validator = cost(r.network.Validators, usage, payments)
 	report.CPU.Reader, report.Memory.Reader = cost(r.network.Readers, usage, payments)
@@ -173,8 +180,10 @@ func (r *Report) String() string {
 	if r.Waits != nil {
 		fmt.Fprintf(&text, "\n%s", r.Waits)
 	}
-	if len(r.Hosts) > 0 {
-		fmt.Fprintf(&text, "\n%s", hostTable(r.Hosts))
+	for _, table := range []string{laggardTable(r.Laggards), roleTable(r.Hosts), loadTable(r.Hosts), hostTable(r.Hosts), r.restartTable()} {
+		if table != "" {
+			fmt.Fprintf(&text, "\n%s", table)
+		}
 	}
 	for _, f := range r.Faults {
 		fmt.Fprintf(&text, "\n%s %s at %.1f s\n    silence %s; caught in it, p99: provisional %s, final %s; %d revoked, worth %s\n",

@@ -165,16 +165,17 @@ type Measured struct {
 	Start   time.Time
 	Results *load.Results
 	// Usage is by the node's name.
-	Usage  map[string]devnet.Usage
-	Hosts  []HostTime
-	Sliced SlicedCosts
+	Usage    map[string]devnet.Usage
+	Hosts    []HostTime
+	Startups []devnet.Startup
+	Sliced   SlicedCosts
 	// Faults has an entry for each of the scenario's.
 	Faults []Applied
 }
 
 // Report returns the run's report, which still lacks its check, and the faults that the check must be told of.
 func (m *Measured) Report(config Config) (*Report, []history.Fault) {
-	r := &run{Config: config, start: m.Start, hosts: m.Hosts, sliced: m.Sliced, network: new(devnet.Network)}
+	r := &run{Config: config, start: m.Start, hosts: m.Hosts, startups: m.Startups, sliced: m.Sliced, network: new(devnet.Network)}
 	for i := range config.Scenario.Validators {
 		r.network.Validators = append(r.network.Validators, &devnet.Node{Name: netem.Validator(i)})
 	}

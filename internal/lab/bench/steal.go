@@ -1,11 +1,8 @@
 package bench
 
 import (
-	"cmp"
 	"context"
-	"fmt"
 	"math"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -17,24 +14,58 @@ import (
 // A HostTime says what became of a host's processor time during the load, over all its processors.
 type HostTime struct {
 	Host string `json:"host"`
+	// Nodes are those that ran there, and Sites those of its load, in a run on separate hosts.
+	Nodes []string `json:"nodes,omitempty"`
+	Sites []string `json:"sites,omitempty"`
 	// Stolen is what the hypervisor gave to other tenants while this host had work. Busy is what the host used.
 	Stolen float64 `json:"stolen_percent"`
 	Busy   float64 `json:"busy_percent"`
 	// Kernel is the part of Busy in system calls and interrupts, which is mostly sending and receiving. Disk is idle time while something waited for a disk.
 	Kernel float64 `json:"kernel_percent"`
 	Disk   float64 `json:"disk_percent"`
+	// Sent is the traffic that left by its busiest interface, other than loopback.
+	Sent float64 `json:"sent_mbit_per_s"`
 	// Provisional is the wait for 'paid' of the purchases that this host made, in a run on separate hosts. A shop on a slow host sees them late.
 	Provisional *load.Percentiles `json:"provisional_ms,omitempty"`
+	// Own says how much of that wait was spent inside its load.
+	Own *load.OwnSummary `json:"own_delay_ms,omitempty"`
 }
 
 // MeterHost measures this host during a span of time. It returns nil where the system does not say, which is everywhere but on Linux.
 func MeterHost(ctx context.Context, name string, start time.Time, duration time.Duration) *HostTime {
-	read := func(at time.Time) string {
+	read := func(at time.Time) (times, traffic string) {
 		wait.Until(ctx, at)
-		return field("/proc/stat", `^cpu +(.+)`)
+		return field("/proc/stat", `^cpu +(.+)`), field("/proc/net/dev", `(?s)(.+)`)
 	}
-	before := read(start)
-	return hostTimeBetween(name, before, read(start.Add(duration)))
+	timesBefore, trafficBefore := read(start)
+	measured := min(duration, time.Until(start.Add(duration))) // A host that has lost power begins late.
+	times, traffic := read(start.Add(duration))
+	host := hostTimeBetween(name, timesBefore, times)
+	if host != nil && measured > 0 {
+		host.Sent = math.Round(8 * mostSentBetween(trafficBefore, traffic) / 1e6 / measured.Seconds())
+	}
+	return host
+}
+
+// mostSentBetween takes two readings of /proc/net/dev. It does not add the interfaces up, since a tunnel's bytes pass through two.
+func mostSentBetween(before, after string) (most float64) {
+	first := bytesSent(before)
+	for name, sent := range bytesSent(after) {
+		most = max(most, sent-first[name])
+	}
+	return most
+}
+
+func bytesSent(reading string) map[string]float64 {
+	const column = 8
+	sent := map[string]float64{}
+	for line := range strings.Lines(reading) {
+		name, counts, _ := strings.Cut(strings.TrimSpace(line), ":")
+		if columns := strings.Fields(counts); len(columns) > column && name != "lo" {
+			sent[name], _ = strconv.ParseFloat(columns[column], 64) // The kernel writes only numbers there.
+		}
+	}
+	return sent
 }
 
 // hostTimeBetween takes two readings of the first line of /proc/stat.
@@ -60,18 +91,4 @@ func hostTimeBetween(name, before, after string) *HostTime {
 		Host: name, Stolen: percent(ticks[stolen]), Busy: percent(all - ticks[idle] - ticks[waitingForDisk] - ticks[stolen]),
 		Kernel: percent(ticks[system] + ticks[hardware] + ticks[software]), Disk: percent(ticks[waitingForDisk]),
 	}
-}
-
-// hostTable lists the hosts, those that lost most first.
-func hostTable(hosts []HostTime) string {
-	var text strings.Builder
-	fmt.Fprintf(&text, "%8s%8s%8s%8s  %s\n", "stolen", "busy", "kernel", "disk", "host")
-	for _, h := range slices.SortedStableFunc(slices.Values(hosts), func(a, b HostTime) int { return cmp.Compare(b.Stolen, a.Stolen) }) {
-		fmt.Fprintf(&text, "%7.1f%%%7.1f%%%7.1f%%%7.1f%%  %s", h.Stolen, h.Busy, h.Kernel, h.Disk, h.Host)
-		if h.Provisional != nil {
-			fmt.Fprintf(&text, ", whose p99 of 'paid' is %s", h.Provisional.P99)
-		}
-		text.WriteByte('\n')
-	}
-	return text.String()
 }

@@ -170,6 +170,15 @@ func (n *Network) start(ctx context.Context) (err error) {
 			return fmt.Errorf("opening the later accounts: %w", err)
 		}
 	}
+	if n.config.Share != nil && !n.Fresh() { // The power is back, and a real read node would wait for no validator.
+		readers := n.OnlyHere(n.Readers)
+		if err := each(readers, (*Node).start); err != nil {
+			return err
+		}
+		for _, reader := range readers {
+			n.attendants.Go(func() { _ = reader.AwaitReady(n.running) }) // This only times it. A failure shows below.
+		}
+	}
 	if err := n.startValidators(ctx); err != nil {
 		return err
 	}

@@ -50,6 +50,7 @@ type Node struct {
 	kills, pauses int
 	retired       bool
 	spent         Usage // by its earlier processes
+	startups      []Startup
 }
 
 // A process is one run of a node.
@@ -129,12 +130,12 @@ func (n *Node) launch() error {
 	command := exec.Command(n.program, n.arguments...)
 	command.Env, command.Stdout, command.Stderr, command.SysProcAttr = n.environment, log, log, childAttributes()
 	p := &process{command: command, done: make(chan struct{})}
-	started := make(chan error)
+	started, began := make(chan error), time.Now()
 	go n.supervise(p, started)
 	if err := <-started; err != nil {
 		return err
 	}
-	n.process = p
+	n.process, n.startups = p, append(n.startups, Startup{Node: n.Name, Began: began})
 	if n.pauses > 0 {
 		return p.signal(syscall.SIGSTOP)
 	}

@@ -45,7 +45,7 @@ func (n *Node) AwaitReady(ctx context.Context) error {
 	var reason error
 	for {
 		err := n.probe(ctx)
-		if err == nil {
+		if n.noteProbe(err); err == nil {
 			return nil
 		}
 		if ctx.Err() == nil {
@@ -68,7 +68,7 @@ func (n *Node) probe(ctx context.Context) error {
 	}
 	status, err := n.Status(ctx)
 	if err == nil && !status.Voting {
-		return errors.New("it does not vote")
+		return unready("it does not vote")
 	}
 	return err
 }
@@ -101,7 +101,7 @@ func (n *Node) ask(ctx context.Context, method, path, body string) ([]byte, erro
 	defer response.Body.Close()
 	answer, err := io.ReadAll(response.Body)
 	if err == nil && response.StatusCode != http.StatusOK {
-		err = fmt.Errorf("%s answers %s", path, strings.TrimSpace(response.Status+" "+string(answer)))
+		err = unready(fmt.Sprintf("%s answers %s", path, strings.TrimSpace(response.Status+" "+string(answer))))
 	}
 	return answer, err
 }

@@ -64,7 +64,8 @@ func Merge(ctx context.Context, dir string, query load.SpanQuery, limits check.L
 	for i := range logs {
 		logs[i] = filepath.Join(hostDir(dir, i), "logs")
 	}
-	if report.Waits, err = waittrace.Explain(measured.Start, measured.Results.Samples, logs...); err != nil {
+	waits, err := waittrace.Explain(measured.Start, plan.Scenario.Map, measured.Results.Samples, logs...)
+	if report.AddWaits(waits); err != nil {
 		report.Unmet = append(report.Unmet, "the nodes' traces could not be read: "+err.Error())
 	}
 
@@ -89,19 +90,27 @@ func (p *Plan) addUp(outcomes []outcome) (*bench.Measured, error) {
 		if !o.Start.Equal(m.Start) || len(o.Faults) != len(m.Faults) {
 			return nil, fmt.Errorf("hosts 0 and %d took part in different runs", host)
 		}
-		var own load.Waits
+		own := load.NewResults()
 		for _, results := range o.Loads {
 			if results == nil {
 				return nil, fmt.Errorf("host %d did not send its load: %s", host, strings.Join(o.Failures, "; "))
 			}
-			m.Results.Merge(results)
-			own.Merge(&results.Between(0, results.Duration).Provisional)
+			for i := range results.Samples {
+				results.Samples[i].Host = fmt.Sprint("host", host)
+			}
+			own.Merge(results)
 		}
+		m.Results.Merge(own)
+		m.Startups = append(m.Startups, o.Startups...)
 		maps.Copy(m.Usage, o.Usage)
 		m.Sliced.Sliced, m.Sliced.Hub = cmp.Or(m.Sliced.Sliced, o.Sliced.Sliced), cmp.Or(m.Sliced.Hub, o.Sliced.Hub)
 		if o.Time != nil {
-			if len(o.Loads) > 0 {
-				o.Time.Provisional = new(own.Percentiles())
+			if o.Time.Nodes = p.share(p.Hosts[host]).Here; len(o.Loads) > 0 {
+				summary := own.Summary(nil)
+				o.Time.Provisional, o.Time.Own = &summary.Provisional, &summary.Own
+				for _, site := range summary.Sites {
+					o.Time.Sites = append(o.Time.Sites, site.Name)
+				}
 			}
 			m.Hosts = append(m.Hosts, *o.Time)
 		}

@@ -42,6 +42,8 @@ type outcome struct {
 	Usage   map[string]devnet.Usage `json:"usage"`
 	Time    *bench.HostTime         `json:"time,omitempty"`
 	Sliced  bench.SlicedCosts       `json:"sliced"`
+	// Startups are those of its nodes after the start of the load.
+	Startups []devnet.Startup `json:"startups,omitempty"`
 	// Faults has an entry for each of the scenario's.
 	Faults []bench.Applied `json:"faults"`
 	// Final is the last final block of the host's validators once the loads were quiet.
@@ -147,6 +149,7 @@ func (s *Step) play(ctx context.Context) error {
 	all.Go(func() { s.watchExits(running) })
 	all.Wait()
 
+	s.outcome.Startups = devnet.StartupsSince(start, s.network.Here())
 	s.outcome.Final = load.LatestFinal(ctx, s.ownOf(host.Validators)...)
 	if from := s.ownOf(s.Plan.archivists()); len(from) > 0 && ctx.Err() == nil {
 		fmt.Fprintln(s.Progress, "copying the final chain")

@@ -42,7 +42,7 @@ func TestTheRecordedCases(t *testing.T) {
 					t.Fatal(err)
 				}
 				defer func() { conn.Close(); <-conn.Done() }()
-				v.conns[0].Store(conn)
+				v.conns[0].Store(&connection{Conn: conn})
 			}
 			l.start.Store(new(time.Now()))
 			l.lanesFrom = [][][]*node{{l.validators[:1], l.validators[1:]}}

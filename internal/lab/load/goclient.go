@@ -22,23 +22,40 @@ import (
 // goClients are the real Go clients that pay a share of the purchases, in place of the shipped wallets' copy of their rules.
 // The load only watches such a purchase: it records the client's sends and answers, and times it at its shop like any other.
 type goClients struct {
-	// byHome has one for each validator whose wallets are on this host. It lists the nodes of walletNodes.
-	byHome []*client.Client
+	// byHome has one for each validator whose shipped wallets are on this host. It also fetches their proofs.
+	byHome []*goClient
 	// unrecorded counts their sends that are not yet in the history.
 	unrecorded sync.WaitGroup
 }
 
+// A goClient is the Go client of one validator's wallets.
+type goClient struct {
+	lazy   lazyClient
+	nodes  []*node
+	config client.Config
+}
+
+func (g *goClient) get(ctx context.Context) (*client.Client, error) { return g.lazy.get(ctx, g.config) }
+
+func (l *Load) layOutGoClients() {
+	for i := range l.wallets {
+		if l.markets[l.validators[i].clientSite].homes > 0 {
+			nodes := l.walletNodes(chain.Validator(i))
+			*element(&l.goClients.byHome, i) = &goClient{nodes: nodes, config: l.clientConfig(nodes)}
+		}
+	}
+}
+
+// connectGoClients leaves those that only fetch proofs to connect when they first need to.
 func (l *Load) connectGoClients(ctx context.Context) error {
 	if l.config.GoClientPercent == 0 {
 		return nil
 	}
-	l.goClients.byHome = make([]*client.Client, len(l.validators))
 	errs := make([]error, len(l.validators))
 	var all sync.WaitGroup
-	for i, home := range l.validators {
-		if l.markets[home.clientSite].homes > 0 {
-			config := l.clientConfig(l.walletNodes(chain.Validator(i)))
-			all.Go(func() { l.goClients.byHome[i], errs[i] = client.Connect(ctx, config) })
+	for i, wallet := range l.goClients.byHome {
+		if wallet != nil {
+			all.Go(func() { _, errs[i] = wallet.get(ctx) })
 		}
 	}
 	all.Wait()
@@ -72,8 +89,8 @@ func (l *Load) clientConfig(nodes []*node) client.Config {
 func dialerFor(nodes []*node, near transport.DialFunc) transport.DialFunc {
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
 		for _, n := range nodes {
-			if place, err := url.Parse(n.URL); n.dialer != nil && err == nil && place.Host == address {
-				return n.dialer(ctx, network, address)
+			if place, err := url.Parse(n.URL); n.DialContext != nil && err == nil && place.Host == address {
+				return n.DialContext(ctx, network, address)
 			}
 		}
 		return near(ctx, network, address)
@@ -84,7 +101,7 @@ func dialerFor(nodes []*node, near transport.DialFunc) transport.DialFunc {
 func (g *goClients) close() {
 	for _, c := range g.byHome {
 		if c != nil {
-			c.Close()
+			c.lazy.close()
 		}
 	}
 	g.unrecorded.Wait()

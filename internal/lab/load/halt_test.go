@@ -11,7 +11,7 @@ import (
 func TestAShippedWalletWaitsOutAShortHalt(t *testing.T) {
 	nodes := newNodes(make([]Endpoint, 2), 1)
 	for _, n := range nodes {
-		n.conns[0].Store(new(client.Conn))
+		n.conns[0].Store(&connection{Conn: new(client.Conn)})
 		n.stale.Store(true)
 	}
 	shipped := &shippedClient{nodes: nodes, advisor: retry.NewAdvisor(len(nodes), 0)}

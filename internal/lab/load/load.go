@@ -93,7 +93,7 @@ type Load struct {
 	// quick signs with the accounts' first keys, added with those that they add, and cards with P-256.
 	quick, added quickSigner
 	cards        quickCard
-	unconfirmed  unconfirmedKeys
+	confirmed    confirmedKeys
 	desks        refundDesks
 	history      *history.Writer
 	// start is far off until the shops are open.
@@ -120,7 +120,8 @@ type Load struct {
 	book    *book
 	tally   tally
 	samples samples
-	sending atomic.Int64
+	// sending and proving count the sends without a reply, and the purchases that wait for a proof.
+	sending, proving atomic.Int64
 	// closing says that the load will stop before another send could get its verdict.
 	closing atomic.Bool
 
@@ -195,9 +196,11 @@ func Prepare(ctx context.Context, config Config) (*Load, error) {
 	}
 	l.makeSigners(max(config.FundedAccounts(), len(l.survey.keys)))
 	l.deriveKeys(ctx)
+	l.confirmed = newConfirmedKeys(l.survey.grants)
 	l.start.Store(new(time.Now().Add(24 * time.Hour)))
 	l.desks.capped.Store(l.network.Protocol.Rules().CapsRefunds)
 	l.layOut()
+	l.layOutGoClients()
 	for _, n := range slices.Concat(l.nodes, l.farNodes) {
 		for i := range n.conns {
 			l.connections.run(func(ctx context.Context) { n.connect(ctx, &n.conns[i], config.JSONSends) })
@@ -267,6 +270,9 @@ func (l *Load) Record(record history.Record) { l.history.Write(record) }
 func (l *Load) Offer(ctx context.Context) {
 	l.talkers.run(l.showProgress)
 	l.talkers.run(l.runTills)
+	if l.config.senders() > 1 {
+		l.talkers.run(l.watchKeys)
+	}
 	attackers := newCrew(ctx)
 	attackers.run(l.attack)
 	l.pace(ctx)
@@ -280,7 +286,7 @@ func (l *Load) Drain(ctx context.Context, patience time.Duration) {
 	await(ctx, patience-closingTime, allEnded)
 	l.closing.Store(true)
 	await(ctx, min(patience, closingTime), allEnded)
-	await(ctx, replyPatience, func() bool { return l.sending.Load() == 0 })
+	await(ctx, replyPatience, func() bool { return l.sending.Load() == 0 && l.proving.Load() == 0 })
 }
 
 // Stop closes the shops, asks every node one last time, and returns what was measured.

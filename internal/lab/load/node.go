@@ -13,6 +13,7 @@ import (
 	"kestrel/internal/lab/history"
 	"kestrel/internal/retry"
 	"kestrel/internal/transport"
+	"kestrel/internal/transport/socket"
 	"kestrel/internal/wait"
 )
 
@@ -32,13 +33,18 @@ type Endpoint struct {
 	URL  string
 	// Region is its site on the map.
 	Region int
-	// TLS and Token are as in [client.Config].
-	TLS   *tls.Config
-	Token string
+	// TLS, Token and DialContext are as in [client.Config].
+	TLS         *tls.Config
+	Token       string
+	DialContext transport.DialFunc
+}
+
+func (e *Endpoint) config() client.Config {
+	return client.Config{TLS: e.TLS, Token: e.Token, DialContext: e.DialContext}
 }
 
 func (e *Endpoint) dial(ctx context.Context) (*client.Conn, error) {
-	return client.DialWithToken(ctx, e.URL, e.TLS, e.Token)
+	return client.DialWith(ctx, e.URL, e.config())
 }
 
 // A node is the connections to one node from the clients at one site, and the load's opinion of that node's health.
@@ -51,7 +57,7 @@ type node struct {
 	// clientSite is, for a validator, where its wallets and shops are.
 	clientSite int
 
-	conns []atomic.Pointer[client.Conn]
+	conns []atomic.Pointer[connection]
 	// elsewhere says that they lead to another site than the clients' own.
 	elsewhere bool
 	fromSite  int
@@ -63,9 +69,8 @@ type node struct {
 
 	// far holds the same node as the clients at other sites reach it, by site, if their distance is emulated.
 	far []*node
-	// Those have near, which is the node as seen from its own site, and dialer.
-	near   *node
-	dialer transport.DialFunc
+	// Those have near, which is the node as seen from its own site.
+	near *node
 }
 
 // health is what the load thinks of a node. The clients at all sites share it.
@@ -86,7 +91,7 @@ type health struct {
 func newNodes(endpoints []Endpoint, conns int) []*node {
 	nodes := make([]*node, len(endpoints))
 	for i, endpoint := range endpoints {
-		nodes[i] = &node{Endpoint: endpoint, health: new(health), index: i, conns: make([]atomic.Pointer[client.Conn], conns)}
+		nodes[i] = &node{Endpoint: endpoint, health: new(health), index: i, conns: make([]atomic.Pointer[connection], conns)}
 	}
 	return nodes
 }
@@ -103,8 +108,9 @@ func (n *node) from(site int) *node {
 func (n *node) addFar(site int, dialer transport.DialFunc) *node {
 	far := &node{
 		Endpoint: n.Endpoint, health: n.health, index: n.index, clientSite: n.clientSite,
-		conns: make([]atomic.Pointer[client.Conn], len(n.conns)), elsewhere: true, fromSite: site, near: n, dialer: dialer,
+		conns: make([]atomic.Pointer[connection], len(n.conns)), elsewhere: true, fromSite: site, near: n,
 	}
+	far.DialContext = dialer
 	*element(&n.far, site) = far
 	return far
 }
@@ -114,12 +120,25 @@ func (n *node) exchange(asked, answered time.Time) history.Exchange {
 	return history.Exchange{Node: n.Name, Far: n.elsewhere, ClientSite: uint32(n.fromSite), Asked: asked, Answered: answered}
 }
 
-func (n *node) config() client.Config {
-	return client.Config{TLS: n.TLS, Token: n.Token, DialContext: n.dialer}
+// A connection is one to a node, with the wire beneath it.
+type connection struct {
+	*client.Conn
+	wire wire
+}
+
+// open makes a new connection by client.DialWith or client.DialJSON.
+func (n *node) open(ctx context.Context, dial func(context.Context, string, client.Config) (*client.Conn, error)) (_ *connection, err error) {
+	c, config := new(connection), n.config()
+	if config.DialContext == nil {
+		config.DialContext = socket.EnvironmentDialer(n.URL)
+	}
+	config.DialContext = c.wire.over(config.DialContext)
+	c.Conn, err = dial(ctx, n.URL, config)
+	return c, err
 }
 
 // connect keeps one of the node's connections open until the context ends.
-func (n *node) connect(ctx context.Context, slot *atomic.Pointer[client.Conn], jsonSends bool) {
+func (n *node) connect(ctx context.Context, slot *atomic.Pointer[connection], jsonSends bool) {
 	dial := client.DialWith
 	if jsonSends {
 		dial = client.DialJSON
@@ -129,7 +148,7 @@ func (n *node) connect(ctx context.Context, slot *atomic.Pointer[client.Conn], j
 			continue // It is enough that one site keeps trying a node that is down.
 		}
 		dialing, cancel := context.WithTimeout(ctx, dialPatience)
-		conn, err := dial(dialing, n.URL, n.config())
+		conn, err := n.open(dialing, dial)
 		cancel()
 		if err != nil {
 			continue
@@ -161,7 +180,7 @@ func (n *node) hangUp() {
 }
 
 // conn returns one of the node's connections, or nil if that one is down.
-func (n *node) conn(choice uint64) *client.Conn {
+func (n *node) conn(choice uint64) *connection {
 	conn := n.conns[choice%uint64(len(n.conns))].Load()
 	if conn == nil {
 		n.troubled.Store(true)
@@ -179,7 +198,7 @@ func (n *node) call(ctx context.Context, method string, params, result any) (his
 }
 
 // request starts a call whose result is a payment's state. It may reply before it returns.
-func (n *node) request(conn *client.Conn, method string, params any, reply func(history.Exchange, *api.Payment, error)) {
+func (n *node) request(conn *connection, method string, params any, reply func(history.Exchange, *api.Payment, error)) {
 	if conn == nil {
 		reply(history.Exchange{}, nil, errDown)
 		return
@@ -238,7 +257,7 @@ func (n *node) lacksRoomFor(c *retry.Course) bool {
 
 func (n *node) anyConn(is func(*client.Conn) bool) bool {
 	for i := range n.conns {
-		if conn := n.conns[i].Load(); conn != nil && is(conn) {
+		if conn := n.conns[i].Load(); conn != nil && is(conn.Conn) {
 			return true
 		}
 	}

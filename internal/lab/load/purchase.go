@@ -16,6 +16,7 @@ type purchase struct {
 	shop   *shop
 	funded bool
 	trail  *trail
+	own    ownDelay
 
 	rowsSent uint32
 	sends    []*send
@@ -63,6 +64,8 @@ type send struct {
 	lastSlot chain.Slot
 	// replaced is set once the wallet has stopped waiting for it and tried another lane.
 	replaced bool
+	// departure is set once it has been handed to its connection.
+	departure departure
 }
 
 type sendState uint8

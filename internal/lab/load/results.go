@@ -26,6 +26,10 @@ type Results struct {
 	BusyShop Waits `json:"busy_shop"`
 	// AtSliced holds them again by the second, of the shops at sliced nodes.
 	AtSliced []Waits `json:"at_sliced,omitempty"`
+	// ProofsWanted counts the declines and expiries of shipped wallets, and ProofsChecked those that were proven. Proofs holds how long that took.
+	ProofsWanted  int   `json:"proofs_wanted"`
+	ProofsChecked int   `json:"proofs_checked"`
+	Proofs        Waits `json:"proofs"`
 	// Lag is how late the generator itself sent each row, and RetryLag each repeat or question that waited for its time.
 	Lag      Waits    `json:"lag"`
 	RetryLag Waits    `json:"retry_lag"`
@@ -34,6 +38,9 @@ type Results struct {
 	// BySite holds the provisional waits again, by where the wallet and shop were. SiteNames is empty without a map.
 	BySite    []Waits  `json:"by_site"`
 	SiteNames []string `json:"site_names,omitempty"`
+
+	// Own says how much of the provisional waits was the load's own.
+	Own OwnDelays `json:"own"`
 
 	// Samples are of the funded purchases, with Config.SampleWaits.
 	Samples []waittrace.Sample `json:"samples,omitempty"`
@@ -166,6 +173,9 @@ func (r *Results) Merge(other *Results) {
 	r.Verdict.Merge(&other.Verdict)
 	r.Lag.Merge(&other.Lag)
 	r.RetryLag.Merge(&other.RetryLag)
+	r.Own.merge(&other.Own)
+	r.ProofsWanted, r.ProofsChecked = r.ProofsWanted+other.ProofsWanted, r.ProofsChecked+other.ProofsChecked
+	r.Proofs.Merge(&other.Proofs)
 	r.Tills.Merge(&other.Tills)
 	r.BusyShop.Merge(&other.BusyShop)
 	for presence := range presences {

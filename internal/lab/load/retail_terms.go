@@ -3,7 +3,6 @@ package load
 import (
 	"fmt"
 	"math/rand/v2"
-	"sync"
 
 	"kestrel/chain"
 )
@@ -86,27 +85,4 @@ func (l *Load) signByAddedKey(order *Order, lane chain.Validator) chain.Payment 
 	key := l.added.publicKey(order.Payer)
 	payment.SetSignature(key, l.added.signature(order.Payer, key, payment.Digest()))
 	return payment
-}
-
-// unconfirmedKeys lists the accounts that have asked for an added key, and have not seen that become final.
-// Like a real wallet, such an account goes on signing with its first key.
-// A host knows only of its own purchases, so on several hosts a key can be used too soon. The checker then asks the chain.
-type unconfirmedKeys struct{ accounts sync.Map }
-
-// checkKey is called for each row just before it is sent. It reports whether the row's signature is still the right one.
-func (u *unconfirmedKeys) checkKey(order *Order) bool {
-	if order.Kind == NewKeyOrder {
-		u.accounts.Store(order.Payer, true)
-	} else if order.ByAddedKey {
-		_, unconfirmed := u.accounts.Load(order.Payer)
-		order.ByAddedKey = !unconfirmed
-		return !unconfirmed
-	}
-	return true
-}
-
-func (u *unconfirmedKeys) noteEnd(p *purchase) {
-	if p.Kind == NewKeyOrder && p.outcome == chain.Paid {
-		u.accounts.Delete(p.Payer)
-	}
 }

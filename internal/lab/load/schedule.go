@@ -72,6 +72,8 @@ type survey struct {
 	overdrawn []bool
 	// refunds counts each account's.
 	refunds map[uint32]int
+	// grants are the keys that it adds, in order.
+	grants []grant
 	// keys says which of each account's keys the rows need. It goes on past the opening accounts, to those that the rows open.
 	keys []keySet
 }
@@ -96,6 +98,8 @@ func (s Schedule) survey(shape Shape) survey {
 	for row := range s.Rows {
 		if result.rows++; row.Kind == RefundOrder {
 			result.refunds[row.Payer]++
+		} else if row.Kind == NewKeyOrder {
+			result.grants = append(result.grants, grant{row.Payer, row.At})
 		}
 		result.fees = result.fees || row.Fee
 		result.need(row.Payee, firstKey)

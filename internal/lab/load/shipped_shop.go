@@ -34,7 +34,7 @@ type standby struct {
 	node int
 	stop context.CancelFunc
 	// conn and subscription are set once it is open.
-	conn         *client.Conn
+	conn         *connection
 	subscription uint64
 }
 
@@ -161,7 +161,7 @@ func (s *shippedShop) compare(ctx context.Context) {
 
 func (s *shippedShop) openStandby(ctx context.Context, second *standby) {
 	n := s.client.nodes[second.node]
-	conn, err := client.DialWith(ctx, n.URL, n.config())
+	conn, err := n.open(ctx, client.DialWith)
 	if err != nil {
 		return
 	}
@@ -180,7 +180,7 @@ func (s *shippedShop) openStandby(ctx context.Context, second *standby) {
 }
 
 // takeStandby ends the standby. If that is at the node, it returns the connection.
-func (s *shippedShop) takeStandby(node int) (conn *client.Conn) {
+func (s *shippedShop) takeStandby(node int) (conn *connection) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if second := s.standby; second != nil && second.node == node && second.conn != nil && second.conn.Err() == nil {

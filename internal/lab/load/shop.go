@@ -36,8 +36,8 @@ type shop struct {
 
 	// passed is the seq up to which it has handled everything as final, and passedBlock that seq's block.
 	passed, passedBlock atomic.Uint64
-	// source names the node that sent the event which it is handling.
-	source string
+	// handling is the latest of the arrivals that it has taken.
+	handling arrival
 	// tail holds what it has been shown since, in order.
 	tail   []sighting
 	locked int // how many of the tail
@@ -47,6 +47,8 @@ type arrival struct {
 	event *api.Event
 	at    time.Time
 	from  string
+	// unread is how long before that time its last byte had reached this host.
+	unread time.Duration
 }
 
 // A sighting is a receipt that a shop was shown. Each region has a shop for every
@@ -73,7 +75,7 @@ func (s *shop) receipts(from uint64) api.SubscribeParams {
 }
 
 func (s *shop) receive(event *api.Event, arrived time.Time) {
-	next := arrival{event, arrived, s.subscriber.source}
+	next := arrival{event, arrived, s.subscriber.source, s.subscriber.unread}
 	if event.Type == api.EventPartial {
 		s.latestShown.Store(&next)
 	}
@@ -87,7 +89,7 @@ func (s *shop) handleArrivals(ctx context.Context) {
 	for {
 		select {
 		case next := <-s.arrivals:
-			s.source = next.from
+			s.handling = next
 			s.handle(next.event, next.at)
 		case <-ctx.Done():
 			return
@@ -191,7 +193,8 @@ func (s *shop) show(receipts []api.Receipt, now time.Duration) {
 			p.shownPaid = p.shownPaid || receipt.Outcome == chain.Paid
 			if p.shop == s {
 				if p.reached == 0 {
-					p.trail.show(receipt, s.source, now)
+					p.own.reading = s.handling.unread
+					p.trail.show(receipt, s.handling.from, now)
 				}
 				p.reach(chain.Provisional, now)
 				if p.pursuit != nil {

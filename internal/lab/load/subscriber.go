@@ -23,6 +23,8 @@ type subscriber struct {
 	params api.SubscribeParams
 	// source names the node whose events it is handling.
 	source string
+	// unread is how long the event that it is handling had been on this host before that began.
+	unread time.Duration
 	// opened, if set, is told the seq that a node had reached when it opened a subscription.
 	opened func(seq uint64)
 }
@@ -48,14 +50,14 @@ func (s *subscriber) follow(ctx context.Context, n *node) {
 // visit is follow on a connection that ends with the subscription, as in the shipped clients. On a shared one,
 // megabytes of events that the node had already written would still cross the link after the subscriber had left.
 func (s *subscriber) visit(ctx context.Context, n *node) {
-	if conn, err := client.DialWith(ctx, n.URL, n.config()); err == nil {
+	if conn, err := n.open(ctx, client.DialWith); err == nil {
 		s.followOn(ctx, n, conn)
 		conn.Close()
 	}
 }
 
 // followOn is follow on a given connection to the node.
-func (s *subscriber) followOn(ctx context.Context, n *node, conn *client.Conn) {
+func (s *subscriber) followOn(ctx context.Context, n *node, conn *connection) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	// The lock holds back the first events until the subscription is on record.
@@ -74,7 +76,7 @@ func (s *subscriber) followOn(ctx context.Context, n *node, conn *client.Conn) {
 			cancel()
 			return
 		}
-		s.params.Cursor = event.Cursor
+		s.params.Cursor, s.unread = event.Cursor, conn.wire.sinceArrival(arrived)
 		s.began.Store(true)
 		s.handle(&event, arrived)
 	})

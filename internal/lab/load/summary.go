@@ -23,9 +23,14 @@ type Summary struct {
 	// Lag is part of every wait above. If it is large, they measure the generator.
 	Lag      Percentiles     `json:"send_lag_ms"`
 	RetryLag Percentiles     `json:"retry_lag_ms,omitzero"`
+	Own      OwnSummary      `json:"own_delay_ms,omitzero"`
 	Refusals map[string]int  `json:"refusals"`
 	Seconds  []SecondSummary `json:"seconds"`
 	Sites    []SiteSummary   `json:"sites,omitempty"`
+	// These are as in Results.
+	ProofsWanted  int         `json:"proofs_wanted,omitzero"`
+	ProofsChecked int         `json:"proofs_checked,omitzero"`
+	Proofs        Percentiles `json:"proofs_ms,omitzero"`
 	// Taps has the waits of the tills that made the real calls, by the names of their [Presence].
 	Taps map[string]Percentiles `json:"taps_ms,omitempty"`
 	// Tills has those of the tills that stay connected.
@@ -44,6 +49,7 @@ type SiteSummary struct {
 	Site        int         `json:"site"`
 	Name        string      `json:"name"`
 	Provisional Percentiles `json:"provisional_ms"`
+	WithoutOwn  Percentiles `json:"without_own_delay_ms,omitzero"`
 }
 
 // A SecondSummary sums up a Second.
@@ -73,8 +79,9 @@ func (r *Results) Summary(excused []string) Summary {
 	if span := max(r.Duration, r.LastFinal-r.FirstFinal); span > 0 {
 		s.FinalizedPerSecond = math.Round(float64(r.Paid+r.Declined)/span.Seconds()*10) / 10
 	}
-	s.WorstValidator = all.worstLane()
+	s.WorstValidator, s.Own = all.worstLane(), r.Own.Summary()
 	s.Taps, s.Tills, s.BusyShop = r.tapSummary(), r.Tills.Percentiles(), r.BusyShop.Percentiles()
+	s.ProofsWanted, s.ProofsChecked, s.Proofs = r.ProofsWanted, r.ProofsChecked, r.Proofs.Percentiles()
 	var atSliced Waits
 	for i := range r.AtSliced {
 		atSliced.Merge(&r.AtSliced[i])
@@ -83,7 +90,7 @@ func (r *Results) Summary(excused []string) Summary {
 	s.AtSliced = atSliced.Percentiles()
 	for site, name := range r.SiteNames {
 		if site < len(r.BySite) && !r.BySite[site].empty() {
-			s.Sites = append(s.Sites, SiteSummary{Site: site, Name: name, Provisional: r.BySite[site].Percentiles()})
+			s.Sites = append(s.Sites, SiteSummary{Site: site, Name: name, Provisional: r.BySite[site].Percentiles(), WithoutOwn: element(&r.Own.Without, site).Percentiles()})
 		}
 	}
 	for i := range r.Seconds {
@@ -116,6 +123,9 @@ func (s Summary) String() string {
 	for _, reason := range slices.Sorted(maps.Keys(s.Refusals)) {
 		fmt.Fprintf(&text, "%d sends were refused as %s\n", s.Refusals[reason], reason)
 	}
+	if s.ProofsWanted > 0 {
+		fmt.Fprintf(&text, "wallets checked the proofs of %d of their %d declines and expiries\n", s.ProofsChecked, s.ProofsWanted)
+	}
 	fmt.Fprintf(&text, "%.0f finalized a second\n\n%-22s%10s%10s%10s\n", s.FinalizedPerSecond, "", "p50", "p99", "max")
 	row := func(name string, p Percentiles) {
 		fmt.Fprintf(&text, "%-22s%10s%10s%10s\n", name, p.P50, p.P99, p.Max)
@@ -130,6 +140,12 @@ func (s Summary) String() string {
 	if s.BusyShop != (Percentiles{}) {
 		row("  at the busy shop", s.BusyShop)
 	}
+	if s.Own != (OwnSummary{}) {
+		row("less the load's delay", s.Own.Without)
+		for _, site := range s.Sites {
+			row(fmt.Sprintf("  at %.16s", site.Name), site.WithoutOwn)
+		}
+	}
 	row("send to locked", s.Locked)
 	row("send to final", s.Final)
 	for presence := range presences {
@@ -141,7 +157,15 @@ func (s Summary) String() string {
 		row("send to a till's proof", s.Tills)
 	}
 	row("acceptance to verdict", s.Verdict)
+	if s.ProofsChecked > 0 {
+		row("a no to its proof", s.Proofs)
+	}
 	row("the generator's lag", s.Lag)
+	if s.Own != (OwnSummary{}) {
+		row("the load sent late", s.Own.Sending)
+		row("the load read late", s.Own.Reading)
+		fmt.Fprintln(&text, ownMethod)
+	}
 	fmt.Fprintf(&text, "\nworst validator's provisional p99: %s\nlongest silence at a read node: %s\n", s.WorstValidator, s.LongestSilence)
 	fmt.Fprintf(&text, "longest time between final blocks: %s\n", s.LongestFinalGap)
 	if len(s.Spans) > 0 {

@@ -112,13 +112,14 @@ func (t *tally) ended(p *purchase, how ending, site int) {
 			element(&second.ByLane, int(p.Entry)).Add(provisional)
 			second.Provisional.Add(provisional)
 			element(&r.BySite, site).Add(provisional)
+			r.Own.add(p.own, provisional, site)
 			if p.AtBusyShop && p.Payee == busyShop {
 				r.BusyShop.Add(provisional)
 			}
 			if p.shop != nil && p.shop.sliced {
 				element(&r.AtSliced, int(max(p.First, 0)/time.Second)).Add(provisional)
 			}
-			if sample, sampled := p.sample(); sampled {
+			if sample, sampled := p.sample(site); sampled {
 				r.Samples = append(r.Samples, sample)
 			}
 			r.Locked.Add(p.wait(chain.Locked))

@@ -94,10 +94,20 @@ type lazyClient struct {
 func (c *lazyClient) get(ctx context.Context, config client.Config) (_ *client.Client, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.client == nil {
+	if c.client == nil && ctx.Err() != nil { // A crowd may have waited here for a node that is down.
+		return nil, ctx.Err()
+	} else if c.client == nil {
 		c.client, err = client.Connect(ctx, config)
 	}
 	return c.client, err
+}
+
+func (c *lazyClient) close() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.client != nil {
+		c.client.Close()
+	}
 }
 
 type clientPair struct {
@@ -107,11 +117,8 @@ type clientPair struct {
 
 // close needs a pair that nobody is using.
 func (p *clientPair) close() {
-	for _, c := range []*client.Client{p.wallet.client, p.till.client} {
-		if c != nil {
-			c.Close()
-		}
-	}
+	p.wallet.close()
+	p.till.close()
 }
 
 // A counter is where a shop meets the wallets of one validator.

@@ -12,7 +12,7 @@ import (
 // mostTrails is about how many purchases of a run are sampled, on all hosts together. It leaves 200 in the slowest 1%.
 const mostTrails = 20_000
 
-// A trail is what the load notes of a sampled purchase. It is nil for the others, and its methods then do nothing.
+// A trail is what the load notes of a sampled purchase. It is nil for the others.
 type trail struct {
 	// accepted has each send that was. shown has the rest of the sample, once the shop has been shown the purchase.
 	accepted []waittrace.Sample
@@ -27,10 +27,8 @@ func (l *Load) newTrail(id chain.ID) *trail {
 	return new(trail)
 }
 
-func (t *trail) accept(a *api.Acceptance, sent, now time.Duration) {
-	if t != nil {
-		t.accepted = append(t.accepted, waittrace.Sample{Sent: sent, Accepted: now, Lane: a.Lane, Mark: a.Mark.Number})
-	}
+func (t *trail) accept(a *api.Acceptance, sent, arrived time.Duration) {
+	t.accepted = append(t.accepted, waittrace.Sample{Sent: sent, Accepted: arrived, Lane: a.Lane, Mark: a.Mark.Number})
 }
 
 func (t *trail) show(receipt *api.Receipt, node string, now time.Duration) {
@@ -40,12 +38,12 @@ func (t *trail) show(receipt *api.Receipt, node string, now time.Duration) {
 }
 
 // sample returns the trail of a purchase that has ended, if it has one and its shop was shown it. The Go client's sends leave none.
-func (p *purchase) sample() (waittrace.Sample, bool) {
+func (p *purchase) sample(site int) (waittrace.Sample, bool) {
 	if p.trail == nil || p.byGoClient || p.trail.shown.Seq != p.seq || !p.outcome.Settles() {
 		return waittrace.Sample{}, false
 	}
 	s := p.trail.shown
-	s.Scheduled = p.First
+	s.Scheduled, s.Site, s.SentLate, s.ReadLate = p.First, site, p.own.sending, p.own.reading
 	for _, send := range p.trail.accepted {
 		if send.Lane == s.Lane {
 			s.Sent, s.Accepted, s.Mark = send.Sent, send.Accepted, send.Mark

@@ -15,7 +15,7 @@ func newConnectedTill() *till {
 	t := newTill(1)
 	t.validators = newNodes(make([]Endpoint, 3), 1)
 	for _, v := range t.validators {
-		v.conns[0].Store(new(client.Conn))
+		v.conns[0].Store(&connection{Conn: new(client.Conn)})
 		v.heardAt.Store(new(time.Now().Add(time.Hour)))
 	}
 	t.lanesFrom = [][][]*node{{t.validators}}

@@ -55,9 +55,9 @@ func delays(routes []route, steps []Step) (count int, causes []Delay) {
 
 func (r *Report) writeDelays(text *strings.Builder) {
 	if r.Late > 0 {
-		fmt.Fprintf(text, "\nwhere the %d of them that took over %v lost most\n%-30s%6s%11s%6s\n", r.Late, late, "", "node", "purchases", "ms")
+		fmt.Fprintf(text, "\nwhere the %d of them that took over %v lost most\n%-30s%8s%11s%6s\n", r.Late, late, "", "node", "purchases", "ms")
 	}
 	for _, d := range r.Delays {
-		fmt.Fprintf(text, "%-30s%6s%11d%6.0f\n", d.Step, d.Node, d.Purchases, d.Mean)
+		fmt.Fprintf(text, "%-30s%8s%11d%6.0f\n", d.Step, d.Node, d.Purchases, d.Mean)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/lab/geo"
 	"kestrel/internal/lab/netem"
 	"kestrel/internal/node/monitor"
 )
@@ -27,12 +28,19 @@ type Sample struct {
 	Node string        `json:"node"`
 	Seq  uint64        `json:"seq"`
 	Paid time.Duration `json:"paid"`
+	// SentLate and ReadLate are the load's own parts of the wait: its beginning and its end.
+	SentLate time.Duration `json:"sent_late"`
+	ReadLate time.Duration `json:"read_late"`
+	// Site is where its wallet and shop were. Host names their host, in a run on several.
+	Site int    `json:"site"`
+	Host string `json:"host,omitempty"`
 }
 
 // stepNames are in a payment's order.
 var stepNames = [...]string{
-	"until it is sent", "until it is accepted", "its cut, and to the proposer", "the proposer's check", "waiting for the beat",
-	"the proposer executes", "to the shop's validator", "that one executes", "to the read node", "that one decodes", "it executes", "to the shop",
+	"the load sends it late", "until it is sent", "until it is accepted", "its cut, and to the proposer", "the proposer's check", "waiting for the beat",
+	"the proposer executes", "to the shop's validator", "that one executes", "to the read node", "that one decodes", "it executes",
+	"it queues the event", "to the shop's host", "the load reads it",
 }
 
 // A path is one purchase's wait in each step.
@@ -45,10 +53,12 @@ func (p *path) total() (sum time.Duration) {
 	return sum
 }
 
-// A route is a path with the node that answers for each step: the lane's owner, the proposer, the shop's validator or its read node.
+// A route is a path with the node that answers for each step: the load, the lane's owner, the proposer, the shop's validator or its read node.
 type route struct {
 	path
 	nodes [len(stepNames)]string
+	// distance is how long the direct way takes, from the wallet through the lane and the proposer to the shop.
+	distance time.Duration
 }
 
 // A Report says where the sampled purchases waited.
@@ -57,6 +67,8 @@ type Report struct {
 	Traced   int    `json:"traced"`
 	Untraced int    `json:"untraced"`
 	Steps    []Step `json:"steps"`
+	// Limit is the least wait that the distances and the beat allow, with no work at all.
+	Limit Spread `json:"limit_ms"`
 	// Late counts the traced samples that took over 300 ms, and Delays has their commonest causes.
 	Late   int     `json:"late"`
 	Delays []Delay `json:"delays,omitempty"`
@@ -74,11 +86,12 @@ type Step struct {
 }
 
 // Explain reads the nodes' files in some folders, and follows each sample through them. Without samples there is no report.
-func Explain(start time.Time, samples []Sample, folders ...string) (*Report, error) {
+// The map may be nil.
+func Explain(start time.Time, sites *geo.Map, samples []Sample, folders ...string) (*Report, error) {
 	if len(samples) == 0 {
 		return nil, nil
 	}
-	n := newNotes(start, samples)
+	n := newNotes(start, sites, samples)
 	for _, folder := range folders {
 		files, err := os.ReadDir(folder)
 		if err != nil {
@@ -98,7 +111,7 @@ func Explain(start time.Time, samples []Sample, folders ...string) (*Report, err
 			paths = append(paths, p)
 		}
 	}
-	report := &Report{Traced: len(paths), Untraced: len(samples) - len(paths)}
+	report := &Report{Traced: len(paths), Untraced: len(samples) - len(paths), Limit: limitOf(paths)}
 	slices.SortFunc(paths, func(a, b route) int { return cmp.Compare(b.total(), a.total()) })
 	for step := 0; len(paths) > 0 && step < len(stepNames); step++ {
 		waits := make([]time.Duration, len(paths))
@@ -108,7 +121,7 @@ func Explain(start time.Time, samples []Sample, folders ...string) (*Report, err
 		report.Steps = append(report.Steps, Step{stepNames[step], mean(paths, step), mean(paths[:(len(paths)+99)/100], step), spreadOf(waits)})
 	}
 	report.Late, report.Delays = delays(paths, report.Steps)
-	report.Phases = phases(n.beats())
+	report.Phases = n.phases()
 	return report, nil
 }
 
@@ -130,6 +143,7 @@ func (r *Report) String() string {
 		fmt.Fprintf(&text, "%-30s%8.1f%12.1f%20s\n", s.Name, s.Mean, s.Slowest, s.Alone)
 	}
 	fmt.Fprintf(&text, "%-30s%8.1f%12.1f\n", "all", all.Mean, all.Slowest)
+	fmt.Fprintf(&text, "%-50s%20s\n", "the limit, from distances and the beat alone", r.Limit)
 	r.writeDelays(&text)
 	r.writePhases(&text)
 	return text.String()
@@ -143,6 +157,10 @@ type notes struct {
 	start time.Time
 	// bySubject has a key for each sub-block and partial block of a sample.
 	bySubject map[subject][]note
+	// afterwards is when each node first showed a partial block beyond lastSeq, which is the last of any sample.
+	afterwards map[string]time.Duration
+	lastSeq    uint64
+	places     places
 }
 
 // A subject is a sub-block, or a partial block, which has no lane.
@@ -159,9 +177,10 @@ type note struct {
 	from, until time.Duration
 }
 
-func newNotes(start time.Time, samples []Sample) *notes {
-	n := &notes{start: start, bySubject: map[subject][]note{}}
+func newNotes(start time.Time, sites *geo.Map, samples []Sample) *notes {
+	n := &notes{start: start, bySubject: map[subject][]note{}, afterwards: map[string]time.Duration{}, places: places{cmp.Or(sites, geo.OneSite())}}
 	for _, s := range samples {
+		n.lastSeq = max(n.lastSeq, s.Seq)
 		n.bySubject[subject{true, s.Lane, s.Mark}], n.bySubject[subject{number: s.Seq}] = nil, nil
 	}
 	return n
@@ -171,6 +190,9 @@ func (n *notes) add(node string, e entry) {
 	about := subject{number: e.number}
 	if e.step == monitor.Checked {
 		about.isSubBlock, about.lane = true, e.lane
+	}
+	if _, seen := n.afterwards[node]; !seen && e.step == monitor.Shown && e.number > n.lastSeq {
+		n.afterwards[node] = e.from.Sub(n.start)
 	}
 	if others, wanted := n.bySubject[about]; wanted {
 		n.bySubject[about] = append(others, note{node, e.step, e.lane, e.from.Sub(n.start), e.until.Sub(n.start)})
@@ -207,7 +229,12 @@ func (n *notes) follow(s *Sample) (p route, traced bool) {
 	if !follows { // The proposer shows its partial block once it has another's vote for it.
 		followed.from = passedOn.until
 	}
-	ends := path{s.Sent, s.Accepted, checked.from, checked.until, proposed.from, proposed.until, followed.from, passedOn.until, received.from, received.until, shown.until, s.Paid}
+	published, _ := n.find(s, partial, monitor.Published, s.Node)
+	left := s.Scheduled + s.SentLate
+	ends := path{
+		left, max(s.Sent, left), s.Accepted, checked.from, checked.until, proposed.from, proposed.until, followed.from, passedOn.until,
+		received.from, received.until, shown.until, published.until, s.Paid - s.ReadLate, s.Paid,
+	}
 	// Steps overlap: the acceptance may still be on its way, or the proposer still be storing. Each ends no later than those after it.
 	for i, next := len(ends)-1, s.Paid; i >= 0; i-- {
 		if ends[i] != 0 {
@@ -219,7 +246,8 @@ func (n *notes) follow(s *Sample) (p route, traced bool) {
 		p.path[i] = max(ends[i]-at, 0)
 		at += p.path[i]
 	}
-	owner, proposer := netem.Validator(int(s.Lane)), proposed.node
-	p.nodes = [...]string{owner, owner, owner, proposer, proposer, proposer, validator, validator, s.Node, s.Node, s.Node, s.Node}
+	load, owner, proposer := cmp.Or(s.Host, "load"), netem.Validator(int(s.Lane)), proposed.node
+	p.nodes = [...]string{load, owner, owner, owner, proposer, proposer, proposer, validator, validator, s.Node, s.Node, s.Node, s.Node, s.Node, load}
+	p.distance = n.places.toSite(owner, s.Site) + n.places.between(owner, proposer) + n.places.toSite(proposer, s.Site)
 	return p, true
 }

@@ -12,8 +12,12 @@ import (
 	"kestrel/internal/node/monitor"
 )
 
-// listedLaggards is how many nodes a phase names.
-const listedLaggards = 4
+const (
+	// listedLaggards is how many nodes a phase names.
+	listedLaggards = 4
+	// ShowIt ends the name of each role's last phase.
+	ShowIt = " show it"
+)
 
 // A Phase says how long after a beat began the nodes of one role were done with its partial block.
 type Phase struct {
@@ -51,48 +55,69 @@ func (s Spread) String() string { return fmt.Sprintf("%.1f; %.1f", s.P50, s.P99)
 
 // A beat has the notes of one partial block.
 type beat struct {
-	began time.Duration
-	notes []note
+	seq      uint64
+	proposed note
+	notes    []note
 }
 
-// beats returns the sampled partial blocks, but for those that were proposed twice, whose notes cannot be told apart.
+// beats returns the sampled partial blocks, the last first, but for those that were proposed twice, whose notes cannot be told apart.
 func (n *notes) beats() (beats []beat) {
 	for about, all := range n.bySubject {
 		proposed := slices.DeleteFunc(slices.Clone(all), func(x note) bool { return x.step != monitor.Proposed })
 		if !about.isSubBlock && len(proposed) == 1 {
-			beats = append(beats, beat{proposed[0].from, all})
+			beats = append(beats, beat{about.number, proposed[0], all})
 		}
 	}
+	slices.SortFunc(beats, func(a, b beat) int { return cmp.Compare(b.seq, a.seq) })
 	return beats
 }
 
-// phases follows each beat through all the nodes. A node's role shows in the step by which a partial block reaches it.
-func phases(beats []beat) (all []Phase) {
-	for _, role := range []struct {
-		name    string
-		arrival monitor.Step
-	}{{"validators", monitor.Followed}, {"read nodes", monitor.Received}} {
-		var have, show [][]finish
-		for _, b := range beats {
-			arrived, shown := b.firsts(role.arrival), b.firsts(monitor.Shown)
-			maps.DeleteFunc(shown, func(node string, _ time.Duration) bool { _, ours := arrived[node]; return !ours })
-			if len(shown) > 0 {
-				have, show = append(have, inOrder(arrived)), append(show, inOrder(shown))
-			}
-		}
-		if len(show) > 0 {
-			all = append(all, phaseOf(role.name+" have it", have), phaseOf(role.name+" show it", show))
-		}
+// phases follows each beat through all the nodes but its proposer.
+func (n *notes) phases() (all []Phase) {
+	beats := n.beats()
+	var made [][]finish
+	for _, b := range beats {
+		made = append(made, []finish{{b.proposed.node, b.proposed.until - b.proposed.from}})
 	}
-	return all
+	if len(made) > 0 {
+		all = append(all, phaseOf("the proposer made it", made))
+	}
+	return slices.Concat(all, n.phasesOf("validators", 'v', monitor.Followed, beats), n.phasesOf("read nodes", 'r', monitor.Received, beats))
 }
 
-// firsts returns how long after the beat each node first began a step.
+// phasesOf is for the nodes whose names have an initial. One that leapt over a partial block, as by a snapshot, was done with it when it showed a later one.
+func (n *notes) phasesOf(role string, initial byte, arrival monitor.Step, beats []beat) []Phase {
+	var could, have, show [][]finish
+	shown := maps.Clone(n.afterwards)
+	for _, b := range beats {
+		maps.Copy(shown, b.firsts(monitor.Shown))
+		arrived := b.firsts(arrival)
+		var limits, arrivals, showings []finish
+		for node, at := range shown {
+			if node[0] == initial && node != b.proposed.node {
+				limits = append(limits, finish{node, n.places.between(b.proposed.node, node)})
+				arrivals = append(arrivals, finish{node, cmp.Or(arrived[node], at) - b.proposed.from})
+				showings = append(showings, finish{node, at - b.proposed.from})
+			}
+		}
+		if len(showings) > 0 {
+			could, have, show = append(could, limits), append(have, arrivals), append(show, showings)
+		}
+	}
+	if len(show) == 0 {
+		return nil
+	}
+	limit := phaseOf(role+", the limit", could)
+	limit.Laggards = nil
+	return []Phase{limit, phaseOf(role+" have it", have), phaseOf(role+ShowIt, show)}
+}
+
+// firsts returns when each node first began a step.
 func (b beat) firsts(step monitor.Step) map[string]time.Duration {
 	times := map[string]time.Duration{}
 	for _, x := range b.notes {
-		if earlier, seen := times[x.node]; x.step == step && (!seen || x.from-b.began < earlier) {
-			times[x.node] = x.from - b.began
+		if earlier, seen := times[x.node]; x.step == step && (!seen || x.from < earlier) {
+			times[x.node] = x.from
 		}
 	}
 	return times
@@ -104,18 +129,11 @@ type finish struct {
 	at   time.Duration
 }
 
-func inOrder(times map[string]time.Duration) (finishes []finish) {
-	for node, at := range times {
-		finishes = append(finishes, finish{node, at})
-	}
-	slices.SortFunc(finishes, func(a, b finish) int { return cmp.Or(cmp.Compare(a.at, b.at), strings.Compare(a.node, b.node)) })
-	return finishes
-}
-
 func phaseOf(name string, beats [][]finish) Phase {
 	var half, most, last []time.Duration
 	lags := map[string]int{}
 	for _, finishes := range beats {
+		slices.SortFunc(finishes, func(a, b finish) int { return cmp.Or(cmp.Compare(a.at, b.at), strings.Compare(a.node, b.node)) })
 		half, most, last = append(half, rank(finishes, 50).at), append(most, rank(finishes, 90).at), append(last, rank(finishes, 100).at)
 		lags[rank(finishes, 100).node]++
 	}
@@ -128,7 +146,7 @@ func phaseOf(name string, beats [][]finish) Phase {
 }
 
 func (r *Report) writePhases(text *strings.Builder) {
-	const row = "%-22s%16s%16s%16s  %s\n"
+	const row = "%-22s%18s%18s%18s  %s\n"
 	if len(r.Phases) > 0 {
 		fmt.Fprintf(text, "\nms from a beat until its partial block is everywhere, as median; p99 of the beats\n"+row, "", "half", "90%", "the last", "which was")
 	}

@@ -238,7 +238,7 @@ func (d *Daemon) Serve(ctx context.Context, role Role) error {
 	group.Go(func() error {
 		return d.ServeAPI(ctx, role.Explain, rpc.Config{
 			Role: role.Name, Replica: d.Replica.Reader, Node: timed, Absent: role.Absent, Shed: role.Shed, Step: role.Step,
-			SubBlocks: role.SubBlocks, Kept: role.Kept, NextNonce: role.NextNonce, Voter: role.Voter, Reports: role.Reports, Checked: checked, Mount: mount,
+			SubBlocks: role.SubBlocks, Kept: role.Kept, NextNonce: role.NextNonce, Voter: role.Voter, Reports: role.Reports, Checked: checked, Mount: mount, Trace: d.settings.Trace,
 			Slices: d.SliceFeed(role.Name, d.Replica.Feed, slicefeed.NewFull(d.Replica.Reader, role.Relay.SliceStatus)),
 		})
 	})

@@ -20,6 +20,8 @@ const (
 	Received
 	// Shown takes no time. It is when the node's subscribers and followers may have the partial block.
 	Shown
+	// Published takes no time either. It is when the partial block's event has been queued for all live subscriptions.
+	Published
 )
 
 // A Tracer is told of each step as it ends, so that a benchmark can say where payments wait. It must not block.

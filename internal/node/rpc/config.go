@@ -16,6 +16,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/node/monitor"
 	"kestrel/internal/node/sendlog"
 	"kestrel/internal/node/slicefeed"
 	"kestrel/internal/state/genesis"
@@ -83,6 +84,7 @@ type Config struct {
 	OldestProtocol chain.Protocol
 	// Mount adds handlers for followers, by path. They keep their own limits, and call ChargeSend.
 	Mount map[string]http.Handler
+	Trace monitor.Tracer
 	// Slices, if not nil, feeds sliced nodes.
 	Slices *slicefeed.Server
 	// SubBlocks fetches a block whose sub-blocks the replica does not hold.

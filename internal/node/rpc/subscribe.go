@@ -19,7 +19,7 @@ func newHub(s *server) *stream.Hub {
 	}
 	return stream.NewHub(stream.Config{
 		Replica: s.Replica, Feed: s.Replica.Feed, Health: health, Slow: func() bool { return s.Node.Health().Slow },
-		Backlogs: &s.backlogs, Publishing: s.metrics.publish, Evictions: s.metrics.errors[api.CodeTooSlow],
+		Backlogs: &s.backlogs, Publishing: s.metrics.publish, Evictions: s.metrics.errors[api.CodeTooSlow], Trace: s.Trace,
 		Limits: stream.Limits{
 			Subscriptions: s.Limits.Subscriptions, Accounts: s.Limits.Accounts, ConnectionSubscriptions: s.Limits.ConnectionSubscriptions,
 		},

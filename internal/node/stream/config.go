@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"kestrel/chain"
+	"kestrel/internal/node/monitor"
 	"kestrel/internal/state/replica"
 	"kestrel/internal/transport/socket"
 )
@@ -29,6 +30,7 @@ type Config struct {
 	// Publishing takes the seconds spent on each event, and Evictions counts the subscriptions that were too slow.
 	Publishing prometheus.Observer
 	Evictions  prometheus.Counter
+	Trace      monitor.Tracer
 }
 
 // Limits bound the subscriptions and the accounts that they follow over the whole node, and the subscriptions of one Subscriber.

@@ -7,6 +7,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/internal/limit"
+	"kestrel/internal/node/monitor"
 	"kestrel/internal/node/parallel"
 	"kestrel/internal/state/replica"
 )
@@ -115,6 +116,9 @@ func (h *Hub) publish(n *notice) {
 	}
 	h.told = n
 	h.config.Publishing.Observe(time.Since(n.at).Seconds())
+	if h.config.Trace != nil && n.event.Type == api.EventPartial {
+		h.config.Trace(monitor.Published, 0, n.event.Position.Seq, 0)
+	}
 }
 
 // serve encodes the body if that is nil.
