@@ -104,7 +104,7 @@ func (h *host) reply(e history.Exchange, id chain.ID, lastSlot chain.Slot, r *hi
 		h.compareReceipt(e.Node, r.Receipt, Durable)
 	case api.StateFinal:
 		if p := h.compareReceipt(e.Node, r.Receipt, Durable); p != nil {
-			p.tell(h.momentOf(e.Answered), h.hindered(e, e.Answered))
+			p.told.note(h.momentOf(e.Answered), h.hindered(e, e.Answered))
 			if r.Receipt.Seq > known.Seq {
 				h.violate(Durable, "an open block was called final", "%s on %v as of partial block %d", e.Node, id, r.AsOf.Seq)
 			}

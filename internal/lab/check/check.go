@@ -29,16 +29,19 @@ func Files(ctx context.Context, paths []string, limits Limits) (*Report, error) 
 	for _, fault := range limits.Faults {
 		c.faults = append(c.faults, &fault)
 	}
+	surveys, err := readEach(paths, func(path string) (*survey, error) { return surveyOf(ctx, path) })
+	if err != nil {
+		return nil, err
+	}
 	var withChain, withClients []string
-	for _, path := range paths {
-		has, err := c.survey(ctx, path)
-		if err != nil {
+	for i, path := range paths {
+		if err := c.expect(surveys[i]); err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
-		if has.hasAny(chainKinds) {
+		if surveys[i].hasAny(chainKinds) {
 			withChain = append(withChain, path)
 		}
-		if has.hasAny(clientKinds) {
+		if surveys[i].hasAny(clientKinds) {
 			withClients = append(withClients, path)
 		}
 	}
@@ -55,11 +58,14 @@ func Files(ctx context.Context, paths []string, limits Limits) (*Report, error) 
 		return nil, err
 	}
 	c.addWaitsForWitnesses()
-	for _, path := range withClients {
-		if err := c.readClients(ctx, path); err != nil {
-			return nil, fmt.Errorf("%s: %w", path, err)
-		}
+	found, err := readEach(withClients, func(path string) (*notes, error) { return c.readClients(ctx, path) })
+	if err != nil {
+		return nil, err
 	}
+	for _, notes := range found {
+		c.absorb(notes)
+	}
+	c.sumUnkept()
 	if c.figures.Sends == 0 || c.figures.Events == 0 || c.figures.Tips == 0 {
 		return nil, fmt.Errorf("%w: it needs sends, events and tips, and has %d, %d and %d",
 			ErrIncomplete, c.figures.Sends, c.figures.Events, c.figures.Tips)
@@ -75,11 +81,15 @@ func Files(ctx context.Context, paths []string, limits Limits) (*Report, error) 
 
 // A checker holds what the histories of one run have shown so far.
 type checker struct {
-	findings
-	known, tolerated findings
-	limits           Limits
-	promised, outer  bounds
-	figures          Figures
+	*facts
+	notes
+}
+
+// facts are what the first two passes learn. In the third, the clients' histories are checked side by side.
+// They then change only the caches, and a payment's atomic fields.
+type facts struct {
+	limits          Limits
+	promised, outer bounds
 
 	network *chain.Network
 	past    chain.Past // of the latest partial block
@@ -102,38 +112,28 @@ type checker struct {
 
 	faultIndexes
 
-	lastSend    time.Time
 	balances    pastBalances
 	governances []pastGovernance
-	shares      map[shareKey]map[uint32]int
-	parties     map[uint64][]uint64 // by seq: an account in the upper half, and the index of its payment
-	certified   map[chain.Hash]bool // by the digest of a certificate's bytes
-	verdicts    verdicts
-	unkept      map[chain.ID]bool
 	early       []early
-	upsets      upsets
+	shares      cache[shareKey, map[uint32]int]
+	parties     cache[uint64, []uint64] // by seq: an account in the upper half, and the index of its payment
+	certified   cache[chain.Hash, bool] // by the digest of a certificate's bytes
 }
 
 func newChecker(limits Limits) *checker {
-	return &checker{
+	return &checker{notes: newNotes(), facts: &facts{
 		limits:   limits,
 		promised: limits.over(promisedBounds),
 		outer:    limits.over(outerBounds),
 		doubts:   map[*history.Fault]*doubt{},
 		money:    newMoneyTally(), frozen: freezeTally{},
 		settled:    replayMemory{},
-		unkept:     map[chain.ID]bool{},
 		rooted:     map[uint64]bool{},
 		roots:      map[uint64]chain.Hash{},
 		balances:   newPastBalances(),
 		workers:    newWorkers(),
 		finalChain: newFinalChain(),
-		certified:  map[chain.Hash]bool{},
-		parties:    map[uint64][]uint64{},
-		shares:     map[shareKey]map[uint32]int{},
-		verdicts:   verdicts{noes: map[chain.ID][]no{}},
-		upsets:     upsets{bySecond: map[upsetKey]*upset{}, chainStalls: seconds{}, slowReplies: seconds{}},
-	}
+	}}
 }
 
 // readChain is the second pass.
@@ -174,9 +174,9 @@ func (c *checker) describe(run *history.Run) error {
 }
 
 // readClients is the third pass.
-func (c *checker) readClients(ctx context.Context, path string) error {
-	h := &host{checker: c, streams: map[uint32]*stream{}, finalsByNode: map[string]*timeline{}, lostDisks: lostDisks(c.faults)}
-	return read(ctx, path, among(append([]history.Kind{history.KindRun}, clientKinds...)), func(record history.Record) error {
+func (c *checker) readClients(ctx context.Context, path string) (*notes, error) {
+	h := &host{checker: &checker{c.facts, newNotes()}, streams: map[uint32]*stream{}, finalsByNode: map[string]*timeline{}, lostDisks: lostDisks(c.faults)}
+	return &h.notes, read(ctx, path, among(append([]history.Kind{history.KindRun}, clientKinds...)), func(record history.Record) error {
 		switch r := record.(type) {
 		case *history.Run:
 			h.ownClock = clockOf(r)

@@ -120,7 +120,7 @@ func (c *checker) execute(p *history.Partial, subs []*chain.SubBlock) {
 		c.subBlocks = append(c.subBlocks, subBlock{laneMark: name, lastSlot: sub.LastSlot, seq: h.Seq})
 		for i := range sub.Payments {
 			signed := &sub.Payments[i]
-			entry := payment{
+			entry := execution{
 				key: keyOf(signed.ID), expiry: signed.Expiry, nonce: signed.Nonce, changesValidators: signed.Act != nil && signed.Act.Kind() == "validators",
 				checksum: history.Checksum(&signed.Purchase, h.Block, h.Part, api.TimeOf(h.Slot)), subBlock: uint32(len(c.subBlocks) - 1),
 			}

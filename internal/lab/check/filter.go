@@ -25,7 +25,10 @@ func (c *checker) newFilter(p *api.SubscribeParams) filter {
 	}
 	f := filter{all: p.Accounts == nil && p.Share == nil, accounts: map[account]bool{}, share: p.Share, spread: p.Spread}
 	for _, address := range p.Accounts {
-		if f.accounts[c.model.number(address)] = true; address == (chain.Address{}) {
+		if number, known := c.model.find(address); known { // No payment names any other.
+			f.accounts[number] = true
+		}
+		if address == (chain.Address{}) {
 			f.accounts[reference.Outside] = true
 		}
 	}
@@ -69,8 +72,7 @@ func (c *checker) countKept(f *filter, seq uint64) (count int) {
 		}
 		return count
 	}
-	key := shareKey{seq, f.share.Of, fmt.Sprint(f.spread)}
-	if c.shares[key] == nil {
+	return c.shares.get(shareKey{seq, f.share.Of, fmt.Sprint(f.spread)}, func() map[uint32]int {
 		counts := map[uint32]int{}
 		for _, p := range c.paymentsIn(seq) {
 			counted := make([]uint32, 0, 4)
@@ -80,9 +82,8 @@ func (c *checker) countKept(f *filter, seq uint64) (count int) {
 				}
 			}
 		}
-		c.shares[key] = counts
-	}
-	return c.shares[key][f.share.Index]
+		return counts
+	})[f.share.Index]
 }
 
 // countFor is countKept for some accounts. Thousands of sliced nodes' shops each follow a few, so a partial block is sorted by account once.
@@ -90,17 +91,15 @@ func (c *checker) countFor(accounts map[account]bool, seq uint64) int {
 	if len(accounts) == 0 {
 		return 0
 	}
-	parties, sorted := c.parties[seq]
-	if !sorted {
+	parties := c.parties.get(seq, func() (parties []uint64) {
 		for index, p := range c.paymentsIn(seq) {
 			for _, leg := range c.legsOf(p) {
 				parties = append(parties, uint64(leg.From)<<32|uint64(index), uint64(leg.To)<<32|uint64(index))
 			}
 		}
 		slices.Sort(parties)
-		parties = slices.Clone(slices.Compact(parties)) // Ten minutes of them are gigabytes.
-		c.parties[seq] = parties
-	}
+		return slices.Clone(slices.Compact(parties)) // Ten minutes of them are gigabytes.
+	})
 	var kept []uint32
 	for a := range accounts {
 		for i, _ := slices.BinarySearch(parties, uint64(a)<<32); i < len(parties) && account(parties[i]>>32) == a; i++ {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"iter"
 	"sort"
+	"sync/atomic"
 
 	"kestrel/chain"
 	"kestrel/internal/lab/reference"
@@ -50,6 +51,13 @@ type subBlock struct {
 
 // A payment is one entry of the chain, with what the last pass learns of it. It holds no pointer, so the garbage collector passes over it.
 type payment struct {
+	execution
+	sends atomic.Uint32 // of sendFlags
+	// In the payment that settled a purchase: its first acceptance, and its first verdict.
+	accepted, told earliest
+}
+
+type execution struct {
 	key   uint64 // of its id
 	nonce uint64
 	// Its legs are those from firstLeg up to endLeg.
@@ -58,11 +66,8 @@ type payment struct {
 	checksum         uint32
 	subBlock         uint32
 	previous         uint32 // payment of the same purchase, or 0
-	// In the payment that settled a purchase: its first acceptance, and its first verdict.
-	accepted, told moment
-	sends          sendFlags
-	Outcome        chain.Outcome
-	Reason         chain.Reason
+	Outcome          chain.Outcome
+	Reason           chain.Reason
 	// changesValidators says that it is an act which the operators may have sent without a record.
 	changesValidators bool
 }
@@ -80,7 +85,7 @@ func keyOf(id chain.ID) uint64 { return binary.BigEndian.Uint64(id[4:]) }
 
 func (p *payment) is(id chain.ID) bool { return p.key == keyOf(id) && p.expiry == id.Expiry() }
 
-func (f *finalChain) add(p payment, legs iter.Seq[reference.Leg]) {
+func (f *finalChain) add(p execution, legs iter.Seq[reference.Leg]) {
 	p.firstLeg = uint32(len(f.legs))
 	for each := range legs {
 		f.legs = append(f.legs, leg{each.From, each.To})
@@ -96,7 +101,7 @@ func (f *finalChain) add(p payment, legs iter.Seq[reference.Leg]) {
 	if int(f.payments/pageSize) == len(f.pages) {
 		f.pages = append(f.pages, make([]payment, pageSize))
 	}
-	*f.payment(f.payments) = p
+	f.payment(f.payments).execution = p
 }
 
 func (f *finalChain) payment(number uint32) *payment {

@@ -70,16 +70,22 @@ func (m *model) prefix(address chain.Address) int {
 
 func compareAddresses(a, b chain.Address) int { return bytes.Compare(a[:], b[:]) }
 
-// number returns an address's number, and gives it one if it has none.
-func (m *model) number(address chain.Address) account {
+// find returns an address's number, if it has one.
+func (m *model) find(address chain.Address) (account, bool) {
 	start, end := m.starts[m.prefix(address)], m.starts[m.prefix(address)+1]
 	if i, found := slices.BinarySearchFunc(m.addresses[start:end], address, compareAddresses); found {
-		return start + account(i)
+		return start + account(i), true
 	}
 	if number, found := m.findLater(address); found {
-		return number
+		return number, true
 	}
 	number, known := m.others[address]
+	return number, known
+}
+
+// number returns an address's number, and gives it one if it has none.
+func (m *model) number(address chain.Address) account {
+	number, known := m.find(address)
 	if !known {
 		number = account(len(m.addresses))
 		m.others[address] = number

@@ -3,8 +3,10 @@ package check
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"os"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,6 +18,21 @@ const readAhead = 256
 
 func among(kinds []history.Kind) func(history.Kind) bool {
 	return func(kind history.Kind) bool { return slices.Contains(kinds, kind) }
+}
+
+// readEach reads histories side by side. Its error is that of the first in the list that has one.
+func readEach[T any](paths []string, read func(path string) (T, error)) ([]T, error) {
+	results, errs := make([]T, len(paths)), make([]error, len(paths))
+	var all sync.WaitGroup
+	for i, path := range paths {
+		all.Go(func() {
+			if results[i], errs[i] = read(path); errs[i] != nil {
+				errs[i] = fmt.Errorf("%s: %w", path, errs[i])
+			}
+		})
+	}
+	all.Wait()
+	return results, cmp.Or(errs...)
 }
 
 // read visits a history's records of the wanted kinds, in order.

@@ -109,6 +109,20 @@ func (f *Figures) countKinds(p *chain.Payment, outcome chain.Outcome) {
 	}
 }
 
+// addClients adds what the check of one history of clients has counted.
+func (f *Figures) addClients(other *Figures) {
+	f.Sends += other.Sends
+	f.Events += other.Events
+	f.Answers += other.Answers
+	f.Balances += other.Balances
+	f.Tips += other.Tips
+	f.Proofs += other.Proofs
+	f.Absences += other.Absences
+	f.Dropped += other.Dropped
+	f.Revocations += other.Revocations
+	f.Excused += other.Excused
+}
+
 func (f Figures) String() string {
 	return fmt.Sprintf("checked %d blocks, %d state roots, %d payments, %d sends, %d events, %d answers, %d proofs, %d absences, %d balances and %d tips, under %d faults\n"+
 		"%d dropped, %d revocations, %d refusals excused as overload; slowest verdict %d ms, longest halt %d ms\n"+
@@ -160,14 +174,26 @@ func (f *findings) violate(promise Promise, rule, format string, args ...any) {
 func (f *findings) violateTimes(times int, promise Promise, rule, format string, args ...any) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	v := f.of(promise, rule)
+	v.Count += times
+	if len(v.Evidence) < maxEvidence {
+		v.Evidence = append(v.Evidence, fmt.Sprintf(format, args...))
+	}
+}
+
+func (f *findings) of(promise Promise, rule string) *Violation {
 	i := slices.IndexFunc(f.found, func(v Violation) bool { return v.Promise == promise && v.Rule == rule })
 	if i < 0 {
 		i, f.found = len(f.found), append(f.found, Violation{Promise: promise, Rule: rule})
 	}
-	v := &f.found[i]
-	v.Count += times
-	if len(v.Evidence) < maxEvidence {
-		v.Evidence = append(v.Evidence, fmt.Sprintf(format, args...))
+	return &f.found[i]
+}
+
+// merge needs both to be at rest.
+func (f *findings) merge(later *findings) {
+	for _, more := range later.found {
+		v := f.of(more.Promise, more.Rule)
+		v.Count, v.Evidence = v.Count+more.Count, append(v.Evidence, more.Evidence[:min(len(more.Evidence), maxEvidence-len(v.Evidence))]...)
 	}
 }
 

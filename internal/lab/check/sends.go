@@ -10,7 +10,7 @@ import (
 
 // sendFlags say how the sends of one payment ended. There can be several,
 // because a wallet may send the very same bytes again.
-type sendFlags uint8
+type sendFlags = uint32
 
 const (
 	sent sendFlags = 1 << iota
@@ -18,8 +18,6 @@ const (
 	allowed
 	refused
 	acceptedElsewhere
-	// toldPastFault means that a fault stood between the first verdict and its client.
-	toldPastFault
 )
 
 // clockSlack is how far a node's idea of the time may be from a client's.
@@ -70,7 +68,7 @@ func (c *checker) carries(p *payment, s *history.Send) bool {
 func (c *checker) flag(s *history.Send, flags sendFlags) {
 	for p := range c.paymentsOf(s.ID) {
 		if c.carries(p, s) {
-			p.sends |= sent | flags
+			p.sends.Or(sent | flags)
 		}
 	}
 }
@@ -80,7 +78,8 @@ func (h *host) acceptance(s *history.Send, a *api.Acceptance) {
 	h.flag(s, acceptedElsewhere)
 	for p := range h.paymentsOf(s.ID) {
 		if sub := &h.subBlocks[p.subBlock]; h.carries(p, s) && sub.laneMark == name && sub.lastSlot == a.LastSlot {
-			p.sends, kept = p.sends|allowed, true
+			p.sends.Or(allowed)
+			kept = true
 			h.checkPrompt(s, h.headerOf(p).Slot)
 		}
 	}
@@ -158,14 +157,14 @@ func (c *checker) checkOrigins() {
 	const evidence = "payment %d of partial block %d, with nonce %d in lane %d"
 	for seq := range uint64(len(c.partials)) {
 		for i, p := range c.paymentsIn(seq) {
-			switch lane := c.subBlocks[p.subBlock].lane; {
-			case p.sends&allowed != 0:
-			case p.sends == 0 && p.changesValidators && c.changedValidators(): // the operators sent it
-			case p.sends == 0:
+			switch lane, sends := c.subBlocks[p.subBlock].lane, p.sends.Load(); {
+			case sends&allowed != 0:
+			case sends == 0 && p.changesValidators && c.changedValidators(): // the operators sent it
+			case sends == 0:
 				c.violate(SoundLedger, "the chain holds a payment that nobody sent", evidence, i, seq, p.nonce, lane)
-			case p.sends&acceptedElsewhere != 0:
+			case sends&acceptedElsewhere != 0:
 				c.violate(WholeSubBlocks, "a payment is not in the sub-block that accepted it", evidence, i, seq, p.nonce, lane)
-			case p.sends&refused != 0:
+			case sends&refused != 0:
 				c.violate(Verdicts, "a refused send took effect", evidence, i, seq, p.nonce, lane)
 			}
 		}

@@ -133,7 +133,7 @@ func (h *host) partial(s *stream, e *history.Event) {
 		h.checkReceipts(s, e)
 		return
 	}
-	if h.countUnkept(e); p.Seq > h.tip().Seq && len(e.Receipts) > 0 {
+	if h.noteUnkept(e); p.Seq > h.tip().Seq && len(e.Receipts) > 0 {
 		h.violate(Durable, "the recorded chain ends before receipts that were shown", "%v got some in partial block %d", s, p.Seq)
 	}
 }
@@ -155,11 +155,7 @@ func (h *host) checkSigned(s *stream, e *history.Event) {
 
 // hasGoodVotes reports whether a certificate's votes are good. Every witness is sent the same ones, so each is verified once.
 func (c *checker) hasGoodVotes(certificate *chain.Certificate) bool {
-	key := sha256.Sum256(certificate.Append(nil))
-	if !c.certified[key] {
-		c.certified[key] = c.network.VerifyCertificate(certificate) == nil
-	}
-	return c.certified[key]
+	return c.certified.get(sha256.Sum256(certificate.Append(nil)), func() bool { return c.network.VerifyCertificate(certificate) == nil })
 }
 
 // confirm checks a position that the event raises to a level. It returns where in shown it is, or -1.
@@ -199,7 +195,7 @@ func (h *host) final(s *stream, e *history.Event) {
 	for _, part := range s.shown[1 : i+1] {
 		for _, r := range part.receipts {
 			if p := h.paymentAt(r.Seq, r.Index); p != nil && p.is(r.ID) {
-				p.tell(at, hindered)
+				p.told.note(at, hindered)
 			}
 		}
 	}

@@ -5,21 +5,23 @@ import (
 	"kestrel/internal/lab/history"
 )
 
-// countUnkept takes a partial block that was shown, and is not in the chain. It counts, once each, the purchases that it showed as paid and that the chain never paid.
-func (c *checker) countUnkept(e *history.Event) {
+// noteUnkept takes a partial block that was shown, and is not in the chain. It notes the purchases that it showed as paid and that the chain never paid.
+func (c *checker) noteUnkept(e *history.Event) {
 	for i, r := range e.Receipts {
 		settled := c.settlement(r.ID)
-		if r.Outcome != chain.Paid || c.unkept[r.ID] || settled != nil && settled.Outcome == chain.Paid {
+		if _, noted := c.unkept[r.ID]; r.Outcome != chain.Paid || noted || settled != nil && settled.Outcome == chain.Paid {
 			continue
 		}
-		var amount chain.Amount
-		if i < len(e.Amounts) {
-			amount = e.Amounts[i]
+		if c.unkept[r.ID] = 0; i < len(e.Amounts) {
+			c.unkept[r.ID] = e.Amounts[i]
 		}
-		c.unkept[r.ID] = true
+	}
+}
+
+func (c *checker) sumUnkept() {
+	for id, amount := range c.unkept {
 		c.figures.NeverFinal++
-		c.figures.NeverFinalValue += amount
-		if settled != nil {
+		if c.figures.NeverFinalValue += amount; c.settlement(id) != nil {
 			c.figures.NeverFinalDeclined += amount
 		}
 	}

@@ -2,6 +2,7 @@ package check
 
 import (
 	"math"
+	"sync/atomic"
 	"time"
 
 	"kestrel/chain"
@@ -24,6 +25,23 @@ func (m *moment) keepEarlier(other moment) {
 		*m = other
 	}
 }
+
+// An earliest keeps the first of some moments, from any goroutine, and whether a fault stood between the node and the client that heard of it.
+// Of two in one millisecond it keeps the one without that excuse.
+type earliest struct{ packed atomic.Uint32 }
+
+func (e *earliest) note(at moment, hindered bool) {
+	packed := uint32(min(at, math.MaxInt32)) << 1
+	if hindered {
+		packed |= 1
+	}
+	for old := e.packed.Load(); (old == 0 || packed < old) && !e.packed.CompareAndSwap(old, packed); {
+		old = e.packed.Load()
+	}
+}
+
+func (e *earliest) at() moment     { return moment(e.packed.Load() >> 1) }
+func (e *earliest) hindered() bool { return e.packed.Load()&1 == 1 }
 
 // verdicts pairs acceptances with their verdicts where the chain has no settlement
 // to note both on. That is rare, so these lists stay short.
@@ -55,20 +73,10 @@ const everySlot = chain.Slot(math.MaxUint64)
 func (c *checker) awaitVerdict(s *history.Send, kept bool) {
 	at := c.momentOf(s.Answered)
 	if p := c.settlement(s.ID); p != nil && kept && c.headerOf(p).Slot <= s.Reply.Acceptance.LastSlot {
-		p.accepted.keepEarlier(at)
+		p.accepted.note(at, false)
 		return
 	}
 	c.verdicts.awaited = append(c.verdicts.awaited, acceptance{s.ID, s.Reply.Acceptance.LastSlot, at, s.Exchange, s.Lane})
-}
-
-// tell notes a verdict on the payment, and whether a fault stood between the node and the client that heard it.
-func (p *payment) tell(at moment, hindered bool) {
-	if p.told != 0 && p.told <= at {
-		return
-	}
-	if p.told, p.sends = at, p.sends&^toldPastFault; hindered {
-		p.sends |= toldPastFault
-	}
 }
 
 func (c *checker) toldNo(id chain.ID, lastSlot chain.Slot, at time.Time) {
@@ -78,7 +86,7 @@ func (c *checker) toldNo(id chain.ID, lastSlot chain.Slot, at time.Time) {
 func (c *checker) checkVerdicts() {
 	for seq := range uint64(len(c.partials)) {
 		for i, p := range c.paymentsIn(seq) {
-			if rule, blamed := c.timeVerdict(p.accepted, p.told, p.sends&toldPastFault != 0); rule != "" {
+			if rule, blamed := c.timeVerdict(p.accepted.at(), p.told.at(), p.told.hindered()); rule != "" {
 				blamed.violate(Verdicts, rule, "payment %d of partial block %d", i, seq)
 			}
 		}
@@ -88,7 +96,7 @@ func (c *checker) checkVerdicts() {
 		due := c.timeOf(a.at).Add(c.promised.verdict)
 		hindered := c.hindered(a.asked, due) || c.hindered(history.Exchange{Node: validatorName(a.lane)}, due)
 		if p := c.settlement(a.id); p != nil {
-			told = p.told
+			told = p.told.at()
 		}
 		for _, no := range c.verdicts.noes[a.id] {
 			if no.lastSlot >= a.lastSlot {
