@@ -21,10 +21,10 @@ import (
 func TestTheRecordedCases(t *testing.T) {
 	for _, c := range retrytest.Cases() {
 		memnet.Run(t, c.Name, func(t *testing.T) {
-			network := chaintest.NewNetwork(retrytest.NodeCount, 2, chain.SlotAt(time.Now()))
+			network := chaintest.NewNetwork(c.Nodes, 2, chain.SlotAt(time.Now()))
 			purchase := client.Purchase{ChainID: network.Network.ID, Purchase: network.Purchase(0, 1, 1)}
 			purchase.Expiry = chain.ExpiryAt(time.Now().Add(retrytest.Lifetime))
-			proposer, nodes := network.NewNode(replica.Options{}), retrytest.StartNodes(t, network.Network.Genesis)
+			proposer, nodes := network.NewNode(replica.Options{}), retrytest.StartNodes(t, c.Nodes, network.Network.Genesis)
 			proposer.Propose(purchase.Purchase)
 			var err error
 			nodes.Receipt, err = proposer.Payments.PaymentSince(replica.Cursor{}, purchase.ID(), 0, true)

@@ -229,14 +229,12 @@ func (l *Lookout) Prefers(node int, asOf api.AsOf, now time.Duration) bool {
 	}
 }
 
-// Outrun reports whether the node has been late against the standby for long enough. If so, the subscriber must move there.
+// Outrun reports whether the node has been late against the standby for long enough, or is stale and far behind it. If so, the subscriber must move there.
 // The node is not to blame for an event whose bytes are arriving, or that has been too slow at another node too.
 func (l *Lookout) Outrun(now time.Duration) (node int, outrun bool) {
 	s := &l.Standby
-	if s.reckon(now); l.Stays(now) || now < l.lacksUntil[s.other.node] || l.doublings > 0 || l.arrivingAt > l.heardAt && now-l.arrivingAt < firstLook {
-		s.late = 0
-	}
-	if outrun = s.outrun(now); outrun {
+	excused := l.Stays(now) || now < l.lacksUntil[s.other.node] || l.doublings > 0 || l.arrivingAt > l.heardAt && now-l.arrivingAt < firstLook
+	if outrun = s.outrun(excused, now); outrun {
 		l.GaveUp()
 	}
 	return s.other.node, outrun

@@ -19,6 +19,8 @@ const (
 	slowPenalty = lateLimit * 2 / 3
 	// A standby that brings nothing current for standbyPatience is replaced. While none does, that time doubles up to longestRest.
 	standbyPatience = 2 * time.Second
+	// staleLead is how many partial blocks a standby must be ahead of a stale node by, if it is stale or slow itself.
+	staleLead = 10
 )
 
 // never is a time that does not come.
@@ -187,8 +189,13 @@ func (s *Standby) Due() time.Duration {
 	return s.renewAt
 }
 
-func (s *Standby) outrun(now time.Duration) bool {
-	if s.late < s.limit || !s.other.isWell() || now < s.restUntil {
+// outrun is for the [Lookout], which may excuse the lateness so far.
+func (s *Standby) outrun(excused bool, now time.Duration) bool {
+	if s.reckon(now); excused {
+		s.late = 0
+	}
+	late, farBehind := s.late >= s.limit && s.other.isWell(), s.present.stale && s.other.seq >= s.present.seq+staleLead
+	if excused || !late && !farBehind || now < s.restUntil {
 		return false
 	}
 	if now > s.restUntil+longestRest {

@@ -29,11 +29,11 @@ type caseLoad struct {
 func TestTheRecordedCases(t *testing.T) {
 	for _, c := range retrytest.Cases() {
 		memnet.Run(t, c.Name, func(t *testing.T) {
-			network := chaintest.NewNetwork(retrytest.NodeCount, 2, chain.SlotAt(time.Now()))
-			nodes := retrytest.StartNodes(t, network.Network.Genesis)
+			network := chaintest.NewNetwork(c.Nodes, 2, chain.SlotAt(time.Now()))
+			nodes := retrytest.StartNodes(t, c.Nodes, network.Network.Genesis)
 			l := &caseLoad{noHedging: c.NoHedging, Load: &Load{
 				network: network.Network, book: newBook(), tally: tally{results: NewResults()},
-				history: history.NewWriter(io.Discard, history.Run{}), validators: newNodes(make([]Endpoint, retrytest.NodeCount), 1),
+				history: history.NewWriter(io.Discard, history.Run{}), validators: newNodes(make([]Endpoint, c.Nodes), 1),
 			}}
 			defer l.history.Close()
 			for i, v := range l.validators {

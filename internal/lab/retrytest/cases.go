@@ -16,8 +16,6 @@ import (
 var recorded string
 
 const (
-	// NodeCount is how many nodes the client of a case lists.
-	NodeCount = 4
 	// Lifetime is that of a case's purchases.
 	Lifetime = 10 * time.Second
 
@@ -43,6 +41,8 @@ const (
 type Case struct {
 	Name      string
 	NoHedging bool
+	// Nodes is how many its client lists.
+	Nodes int
 	// differs names the copies that are known to fail it.
 	differs map[string]bool
 	steps   []step
@@ -63,9 +63,11 @@ func Cases() (cases []*Case) {
 		switch {
 		case len(words) == 0 || words[0] == "#":
 		case words[0] == "case":
-			cases = append(cases, &Case{Name: strings.Join(words[1:], " "), differs: map[string]bool{}})
+			cases = append(cases, &Case{Name: strings.Join(words[1:], " "), Nodes: 4, differs: map[string]bool{}})
 		case line == "without hedging":
 			cases[len(cases)-1].NoHedging = true
+		case words[0] == "nodes":
+			cases[len(cases)-1].Nodes = int(numbersIn(words)[0])
 		case words[0] == "differs":
 			cases[len(cases)-1].differs[strings.TrimSuffix(words[1], ":")] = true
 		default:

@@ -84,6 +84,7 @@ type Archives struct {
 // An archive holds the seqs from oldest on. It is stale if it has a last one.
 type archive struct {
 	frozen, proxied, slow     bool
+	lagging                   bool
 	down, hasRestart, unbegun bool
 	oldest, last              uint64
 }
@@ -170,7 +171,7 @@ func archiveOf(state string, seq uint64) *archive {
 	case "abandoned":
 		return &archive{hasRestart: true, oldest: 1, last: StartSeq}
 	}
-	return &archive{down: state == "down", frozen: state == "frozen", proxied: state == "later", slow: state == "slow", oldest: seq}
+	return &archive{down: state == "down", frozen: state == "frozen", proxied: state == "later", slow: state == "slow", lagging: state == "lagging", oldest: seq}
 }
 
 // DialContext connects to the nodes.
@@ -200,7 +201,7 @@ func (a *Archives) asOf(node int) api.AsOf {
 		return api.AsOf{Position: chain.Position{Seq: last}, Stale: true}
 	}
 	age := time.Since(a.began) - time.Duration(a.late[node].Load())*time.Millisecond
-	return api.AsOf{Position: chain.Position{Seq: uint64(StartSeq + age/chain.PartialInterval)}, Slow: a.nodes[node].Load().slow}
+	return api.AsOf{Position: chain.Position{Seq: uint64(StartSeq + age/chain.PartialInterval)}, Stale: a.nodes[node].Load().lagging, Slow: a.nodes[node].Load().slow}
 }
 
 func (a *Archives) serve(node int, w http.ResponseWriter, r *http.Request) {
@@ -315,7 +316,7 @@ func (a *Archives) stream(node int, s *socket.Socket, seq uint64, call *request,
 		case <-time.After(pause + time.Millisecond/4):
 		}
 		event := api.Event{Type: kind, Position: chain.Position{Seq: seq}, Cursor: api.Cursor(fmt.Sprint(seq)), Stale: asOf.Stale, Slow: asOf.Slow}
-		if a.nodes[node].Load().frozen || quiet && (kind != api.EventPartial || seq%quietStep != 0) {
+		if a.nodes[node].Load().frozen || has.lagging && kind == api.EventHeartbeat || quiet && (kind != api.EventPartial || seq%quietStep != 0) {
 			continue
 		} else if quiet {
 			event.Skipped, told = seq-told-1, seq

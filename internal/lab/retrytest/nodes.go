@@ -32,9 +32,9 @@ type Nodes struct {
 }
 
 // StartNodes starts the nodes, which the end of the test stops.
-func StartNodes(t *testing.T, genesis chain.Genesis) *Nodes {
+func StartNodes(t *testing.T, nodes int, genesis chain.Genesis) *Nodes {
 	n := &Nodes{Net: memnet.New(), genesis: genesis, changed: make(chan struct{})}
-	for node := range NodeCount {
+	for node := range nodes {
 		server := n.Server(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { n.serve(node, w, r) }))
 		t.Cleanup(server.Close)
 		n.URLs = append(n.URLs, server.URL)

@@ -39,7 +39,7 @@ func (n *recordedNode) health(send *retry.Send, sentAt time.Duration) {
 func TestTheRecordedCases(t *testing.T) {
 	for _, c := range retrytest.Cases() {
 		t.Run(c.Name, func(t *testing.T) {
-			w := newPlannedWorld(newDice(1), plan{size: retrytest.NodeCount}, false, nil)
+			w := newPlannedWorld(newDice(1), plan{size: c.Nodes}, false, nil)
 			nodes, at := new(recordedNodes), new(shop)
 			payer := &wallet{clients: newClients(w, nil), advisor: retry.NewAdvisor(w.size, 0)}
 			for i := range w.size {

@@ -563,7 +563,7 @@ export class Pursuit {
       const othersLeft = this.tour.failures + 1 < this.tour.nodes.count;
       if (othersLeft && saysNever(failure) && failure.reason !== "no_method")
         failure = new KestrelError(`the node does not tell: ${failure.message}`); // Another may.
-      if (!(failure instanceof Hedged)) await this.tour.recover(failure, this.wallet && this.#lifeMs);
+      if (!(failure instanceof Hedged)) await this.tour.recover(failure, this.#lifeMs);
     } catch (cause) {
       throw new UndecidedError(this.id, cause, this.#refusal);
     }

@@ -28,6 +28,8 @@ const QUIET_LATE_LIMIT_MS = 50;
 const SLOW_PENALTY_MS = (LATE_LIMIT_MS * 2) / 3;
 /** A standby that brings nothing current for so long is replaced. While none does, that time doubles. */
 const STANDBY_PATIENCE_MS = 2000;
+/** How many partial blocks a standby must be ahead of a stale node by, if it is stale or slow itself. */
+const STALE_LEAD = 10;
 
 type Told = Pick<NodeEvent, "type" | "position" | "stale" | "slow">;
 
@@ -41,7 +43,7 @@ class Runner {
   /** The latest partial block that it has sent, and when. */
   #partial = 0;
   #partialAt = 0;
-  #stale = false;
+  stale = false;
   slow = false;
 
   constructor(
@@ -52,7 +54,7 @@ class Runner {
 
   /** Returns whether the event is a partial block. */
   hear({ type, position, stale = false, slow = false }: Told, now: number): boolean {
-    [this.#stale, this.slow] = [stale, slow];
+    [this.stale, this.slow] = [stale, slow];
     if (type === "partial" || type === "heartbeat") this.seq = Math.max(this.seq, position.seq);
     if (type === "partial") [this.#partial, this.#partialAt] = [position.seq, now];
     if (type === "revoked" || type === "reset") [this.seq, this.#partial] = [position.seq, 0];
@@ -60,7 +62,7 @@ class Runner {
   }
 
   get isWell(): boolean {
-    return this.seq > 0 && !this.#stale && !this.slow;
+    return this.seq > 0 && !this.stale && !this.slow;
   }
 
   /** Until when it counts as ahead of the other. A long lead is a backlog, or a matter for the Lookout. */
@@ -177,7 +179,9 @@ export class Standby {
   outrun(excused: boolean, now: number): number | undefined {
     this.#reckon(now);
     if (excused) this.#lateMs = 0;
-    if (this.#lateMs < this.#limitMs || !this.#other.isWell || now < this.#restUntil) return undefined;
+    const late = this.#lateMs >= this.#limitMs && this.#other.isWell;
+    const farBehind = this.#present.stale && this.#other.seq >= this.#present.seq + STALE_LEAD;
+    if (excused || !(late || farBehind) || now < this.#restUntil) return undefined;
     if (now > this.#restUntil + LONGEST_REST_MS) this.#nextRestMs = 0;
     this.#restUntil = now + this.#nextRestMs;
     this.#nextRestMs = Math.min(Math.max(2 * this.#nextRestMs, FIRST_REST_MS / 2), LONGEST_REST_MS);

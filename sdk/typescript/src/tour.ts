@@ -19,6 +19,8 @@ const PRIVATE_METHODS = ["kestrel_balance", "kestrel_records", "kestrel_act", "k
 const LIFE_SHARE = 3;
 /** A refused purchase pauses for at least the time that it has been failing, divided by this. */
 const OUTAGE_SHARE = 2;
+/** After its first lap a purchase tries at most so many nodes between two pauses. */
+const LONGEST_ROUND = 4;
 /** A purchase takes turns with the others once it has failed so often, and then looks for one after each pause. */
 const FREE_TRIES = 3;
 const TURN_PAUSE_MS = 200;
@@ -208,15 +210,18 @@ export class Tour {
     if (refusal?.retry === "later") return this.#comeBackLater(refusal, now, lifeMs);
     const { advisor, count } = this.nodes;
     let pause = 0;
-    if (refusal?.reason === "cut_off") {
+    if (refusal?.reason === "cut_off" || (refusal?.reason === "behind" && refusal.refused)) {
       pause = this.#findOpenLane(now);
     } else {
       // It visits every node in turn, so that none can hide a receipt.
       if (refusal?.reason !== "pruned") advisor.suspect(this.node, now);
       this.node = (this.node + 1) % count;
     }
-    if (this.failures % count === 0) {
-      pause = Math.max(pause, (LEAST_PAUSE_MS << Math.min(this.laps, 4)) - this.waitedMs);
+    // The first round is a whole lap. A purchase's later ones are short, or what a halt costs would grow with the list of nodes.
+    const round = lifeMs !== 0 && this.waitedMs === 0 ? Math.min(count, LONGEST_ROUND) : count;
+    const beyond = this.failures - count;
+    if (beyond >= 0 && beyond % round === 0) {
+      pause = Math.max(pause, (LEAST_PAUSE_MS << Math.min(1 + beyond / round, 4)) - this.waitedMs);
       this.waitedMs = 0;
     }
     return pause;
@@ -268,7 +273,7 @@ export class Tour {
   }
 
   /**
-   * Moves on from a node that is cut off, and returns how long to pause first. While the chain stands
+   * Moves on from a node that is cut off or behind, and returns how long to pause first. While the chain stands
    * still every node is, and each waiting purchase would otherwise run through them all.
    */
   #findOpenLane(now: number): number {

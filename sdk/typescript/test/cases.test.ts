@@ -9,7 +9,6 @@ import { as_of, settled, finalBlock } from "./scripted.js";
 import { payer, purchase, repository, vectors } from "./vectors.js";
 import { Virtual } from "./virtual.js";
 
-const NODES = [0, 1, 2, 3];
 const LIFETIME_MS = 10_000;
 /** How much sooner and later than recorded a send may come. The SDK takes a last look of 10 ms at a silent connection. */
 const EARLY_MS = 2;
@@ -19,6 +18,8 @@ const RETRY: Record<string, string> = {
   expiry_too_far: "later",
   rate_limited: "later",
   cut_off: "elsewhere",
+  behind: "elsewhere",
+  internal: "elsewhere",
   bad_signature: "never",
   no_such_lane: "never",
 };
@@ -26,6 +27,7 @@ const RETRY: Record<string, string> = {
 interface Case {
   name: string;
   hedge: boolean;
+  count: number;
   differs: boolean;
   steps: { line: number; least: number; most: number; verb: string; words: string[] }[];
 }
@@ -36,8 +38,10 @@ function readCases(): Case[] {
   for (const [index, line] of lines.entries()) {
     const [first, verb = "", ...words] = line.trim().split(/ +/);
     if (!first || first === "#") continue;
-    if (first === "case") cases.push({ name: line.slice("case ".length), hedge: true, differs: false, steps: [] });
+    if (first === "case")
+      cases.push({ name: line.slice("case ".length), hedge: true, count: 4, differs: false, steps: [] });
     else if (line === "without hedging") cases.at(-1)!.hedge = false;
+    else if (first === "nodes") cases.at(-1)!.count = Number(verb);
     else if (first === "differs") cases.at(-1)!.differs ||= verb === "typescript:";
     else {
       const waits = first.split("-").map(Number);
@@ -51,7 +55,13 @@ type Reply = (answer: { result: object } | { error: object }) => void;
 
 function refusal(reason: string, hintMs?: number) {
   assert.ok(RETRY[reason], `add ${reason} to RETRY`);
-  return { error: { code: 1, message: "as recorded", data: { reason, retry: RETRY[reason], retry_after_ms: hintMs } } };
+  return {
+    error: {
+      code: 1,
+      message: "as recorded",
+      data: { reason, retry: RETRY[reason], retry_after_ms: hintMs, refused: true },
+    },
+  };
 }
 
 /** The nodes of one case. */
@@ -67,8 +77,11 @@ class Nodes {
   /** The questions that are being held. Each looks for news when it is called. */
   readonly held = new Set<() => void>();
 
-  constructor(private readonly clock: Virtual) {
-    this.urls = NODES.map((node) =>
+  constructor(
+    private readonly clock: Virtual,
+    count: number,
+  ) {
+    this.urls = Array.from({ length: count }, (_, node) =>
       clock.listen((socket) =>
         socket.on("message", (text) => {
           const { id, method, params } = JSON.parse(`${text}`);
@@ -110,8 +123,8 @@ class Nodes {
 }
 
 /** Rejects unless the client does as recorded. */
-async function play({ steps, hedge }: Case, clock: Virtual): Promise<void> {
-  const nodes = new Nodes(clock);
+async function play({ steps, hedge, count }: Case, clock: Virtual): Promise<void> {
+  const nodes = new Nodes(clock, count);
   const client = await Client.connect({ urls: nodes.urls, hedge });
   let buying = new AbortController();
   let reply: Reply = () => {};

@@ -31,6 +31,7 @@ interface Archive {
   frozen?: boolean;
   proxied?: boolean;
   slow?: boolean;
+  lagging?: boolean;
   hasRestart?: boolean;
   unbegun?: boolean;
   oldest: number;
@@ -81,8 +82,8 @@ class Archives {
   }
 
   #asOf(node: number) {
-    const [{ last, slow }, age] = [this.nodes[node]!, this.clock.now - (this.late.get(node) ?? 0)];
-    return { ...as_of, seq: last ?? START_SEQ + Math.floor(age / 100), stale: last !== undefined, slow };
+    const [{ last, slow, lagging = false }, age] = [this.nodes[node]!, this.clock.now - (this.late.get(node) ?? 0)];
+    return { ...as_of, seq: last ?? START_SEQ + Math.floor(age / 100), stale: last !== undefined || lagging, slow };
   }
 
   #answer(node: number, method: string, params: any): { result?: any; error?: object } {
@@ -123,7 +124,9 @@ class Archives {
     const padding = "x".repeat((type === "partial" && !no_receipts && (this.large.get(seq) ?? this.large.get(0))) || 0);
     const pause = (type === "partial" && seq % 3 === 0 && this.bursts.get(node)) || 0;
     this.clock.after(type === "heartbeat" ? 100 : pause + ((!no_receipts && this.hidden.get(seq)) || 0.25), () => {
-      const tells = !this.nodes[node]!.frozen && (!quiet || (type === "partial" && seq % QUIET_STEP === 0));
+      const { frozen, lagging } = this.nodes[node]!;
+      const tells =
+        !frozen && !(lagging && type === "heartbeat") && (!quiet || (type === "partial" && seq % QUIET_STEP === 0));
       const event = {
         type,
         position: { seq },
@@ -189,6 +192,7 @@ async function play(steps: string[][], nodes: number, clock: Virtual): Promise<v
         stale: { oldest: 1, last: seq },
         frozen: { frozen: true, oldest: 1 },
         slow: { slow: true, oldest: 1 },
+        lagging: { lagging: true, oldest: 1 },
         later: { proxied: true, oldest: 1 },
         restarted: { hasRestart: true, oldest: 1 },
         holding: { hasRestart: true, unbegun: true, oldest: 1, last: 1 },

@@ -4,6 +4,8 @@ package kestrel.till;
 final class RetryPolicy {
   static final int MOST_HEDGES = 6;
   static final long LEAST_PAUSE = 25;
+  /** After its first lap it tries at most so many nodes between two pauses, or what a halt costs would grow with their list. */
+  private static final int LONGEST_ROUND = 4;
   private static final long LONGEST_PAUSE = 2000, QUIET_AFTER_REFUSAL = 1000;
 
   /** The one to use now. */
@@ -56,7 +58,7 @@ final class RetryPolicy {
 
   private long moveOn(Failure failure) {
     long pause = 0;
-    if (failure.reason.equals("cut_off")) {
+    if (failure.reason.equals("cut_off") || failure.reason.equals("behind") && failure.refused) {
       advisor.suspect(node, Advisor.REFUSING);
       node = hasTriedAll() ? advisor.nextOpen(node) : advisor.best(node);
       if (advisor.isShut(node)) pause = LEAST_PAUSE << Math.min(shutOut++, 4);
@@ -65,7 +67,8 @@ final class RetryPolicy {
       node = (node + 1) % advisor.count;
     }
     resent = true;
-    return failures % advisor.count == 0 ? Math.max(pause, LEAST_PAUSE << Math.min(failures / advisor.count, 4)) : pause;
+    int round = Math.min(advisor.count, LONGEST_ROUND), beyond = failures - advisor.count;
+    return beyond >= 0 && beyond % round == 0 ? Math.max(pause, LEAST_PAUSE << Math.min(1 + beyond / round, 4)) : pause;
   }
 
   /** How long after a send its acceptance, or else its receipt, is overdue. Two slow lanes suggest that the whole chain is slow. */

@@ -30,7 +30,7 @@ final class FakeChain implements Loop {
     }
 
     void refuse(String reason, long hint) {
-      String retry = reason.matches("overloaded|rate_limited|expiry_too_far|not_found") ? "later" : reason.matches("cut_off|pruned") ? "elsewhere" : "never";
+      String retry = reason.matches("overloaded|rate_limited|expiry_too_far|not_found") ? "later" : reason.matches("cut_off|behind|internal|pruned") ? "elsewhere" : "never";
       Json data = Json.object("reason", reason, "retry", retry, "retry_after_ms", hint, "refused", method.equals("kestrel_send"));
       end(null, new Failure(Json.object("code", reason.equals("over_budget") ? 1305L : 1L, "data", data)));
     }

@@ -9,7 +9,7 @@ import java.util.Map;
 
 /** Plays every recorded case of internal/lab/retrytest/cases.txt, with the least and the most jitter. */
 final class RetryTest {
-  private final FakeChain chain = new FakeChain(4);
+  private final FakeChain chain;
   private final Map<String, Json> paid = new HashMap<>();
   private boolean hedging = true, stale, busy;
   private int sends;
@@ -21,11 +21,13 @@ final class RetryTest {
     String[] cases = Tests.read("internal/lab/retrytest/cases.txt").split("\ncase ");
     holds(cases.length > 15, "the cases are missing");
     for (int i = 1; i < cases.length; i++) {
-      for (double jitter : new double[] {0, 0.999}) new RetryTest(jitter).play(cases[i]);
+      int nodes = cases[i].lines().filter(line -> line.startsWith("nodes ")).mapToInt(line -> Integer.parseInt(line.split(" ")[1])).findFirst().orElse(4);
+      for (double jitter : new double[] {0, 0.999}) new RetryTest(nodes, jitter).play(cases[i]);
     }
   }
 
-  private RetryTest(double jitter) {
+  private RetryTest(int nodes, double jitter) {
+    chain = new FakeChain(nodes);
     chain.jitter = jitter;
     chain.serve = this::serve;
   }
