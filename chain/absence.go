@@ -235,7 +235,10 @@ func (p *AbsenceProof) VerifyRequest(n *Network, r Request) error {
 }
 
 // Verify returns nil if the claim holds for good in this chain.
-func (p *AbsenceProof) Verify(n *Network, a Absence) error {
+func (p *AbsenceProof) Verify(n *Network, a Absence) error { return p.VerifyBy(n, a, (*Anchor).Verify) }
+
+// VerifyBy is Verify with a function that gives what [Anchor.Verify] does. The proofs about one second share their anchor, so it may remember that.
+func (p *AbsenceProof) VerifyBy(n *Network, a Absence, verifyAnchor func(*Anchor, *Network) (Level, error)) error {
 	if p.Closed.From == 0 {
 		return fmt.Errorf("%w: it covers no expiry", ErrProof)
 	}
@@ -245,7 +248,7 @@ func (p *AbsenceProof) Verify(n *Network, a Absence) error {
 		}
 		return p.AbsencePath.Verify(a, n.Successor.Parent.Base.Slot.Second()+EndMargin)
 	}
-	level, err := p.Anchor.Verify(n)
+	level, err := verifyAnchor(&p.Anchor, n)
 	if err != nil {
 		return err
 	}

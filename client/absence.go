@@ -50,7 +50,7 @@ func (a absentee) prove(ctx context.Context, nodes *pool, l *link) (*chain.Absen
 		return nil, err
 	}
 	claim, _ := a.claim()
-	return &answer.Proof, answer.Proof.Verify(nodes.known.network(), claim)
+	return &answer.Proof, answer.Proof.VerifyBy(nodes.known.network(), claim, nodes.known.anchors.verify)
 }
 
 // confirmExpiry returns nil if a node's claim of an expiry holds at the level. It fails with [ErrUnproven] if no node can confirm it.

@@ -37,10 +37,7 @@ func (c *anchorCache) find(anchor *chain.Anchor, network *chain.Network) (result
 			return known.result
 		}
 	}
-	own := chain.Anchor{Headers: slices.Clone(anchor.Headers)} // The caller gets the original, and may change it.
-	if theirs := anchor.Certificate; theirs != nil {
-		own.Certificate = &chain.Certificate{Ballot: theirs.Ballot, Votes: slices.Clone(theirs.Votes)}
-	}
+	own := anchor.Clone() // The caller gets the original, and may change it.
 	result = sync.OnceValues(func() (chain.Level, error) { return own.Verify(network) })
 	if len(c.latest) == mostAnchors {
 		c.latest = c.latest[1:]

@@ -48,10 +48,12 @@ var connLimits = socket.Limits{Message: 256 << 20, Backlog: 32 << 20, ReadPatien
 type Conn struct {
 	socket *socket.Socket
 	done   chan struct{}
+	// asksInRecords says that the node takes compact questions.
+	asksInRecords bool
 
 	mu            sync.Mutex
 	lastID        uint64
-	calls         map[uint64]func(result []byte, err error)
+	calls         map[uint64]openCall
 	subscriptions map[uint64]func(api.Event)
 	// backlog numbers the sends, and sends holds the open compact ones. reserved counts those that are being signed.
 	backlog    retry.Backlog
@@ -60,6 +62,12 @@ type Conn struct {
 	sendWriter compact.SendWriter
 	err        error
 	counts     traffic
+}
+
+// An openCall takes a call's result as JSON. That of a compact question may come in a record instead, and is then put into decoded first.
+type openCall struct {
+	reply   func(result []byte, err error)
+	decoded *answer
 }
 
 // traffic counts a connection's calls and sends. answeredAt is the uptime of the latest answer.
@@ -91,7 +99,7 @@ func DialWithToken(ctx context.Context, url string, config *tls.Config, token st
 
 // DialWith is Dial with the TLS, Token and DialContext of a Config.
 func DialWith(ctx context.Context, url string, config Config) (*Conn, error) {
-	return reading(dial(ctx, url, config, compact.Subprotocol, socket.TextOnly, compact.EventsSubprotocol, compact.DeflateSubprotocol, versionSubprotocol))
+	return reading(dial(ctx, url, config, compact.QuestionsSubprotocol, compact.Subprotocol, socket.TextOnly, compact.EventsSubprotocol, compact.DeflateSubprotocol, versionSubprotocol))
 }
 
 // DialJSON is DialWith for a connection whose sends and events stay in JSON, to compare the encodings or to read the traffic.
@@ -124,8 +132,8 @@ func dial(ctx context.Context, url string, config Config, subprotocols ...string
 		return nil, fmt.Errorf("connecting to %s: %w", redact.URL(url), err)
 	}
 	c := &Conn{
-		socket: s, done: make(chan struct{}),
-		calls: map[uint64]func([]byte, error){}, subscriptions: map[uint64]func(api.Event){}, sends: map[uint64]openSend{},
+		socket: s, done: make(chan struct{}), asksInRecords: s.Subprotocol() == compact.QuestionsSubprotocol,
+		calls: map[uint64]openCall{}, subscriptions: map[uint64]func(api.Event){}, sends: map[uint64]openSend{},
 	}
 	return c, nil
 }
@@ -160,7 +168,7 @@ func (c *Conn) Go(method string, params any, reply func(result []byte, err error
 		reply(nil, fmt.Errorf("encoding the parameters of %s: %w", method, err))
 		return
 	}
-	id, err := c.register(reply)
+	id, err := c.register(openCall{reply: reply})
 	if err != nil {
 		reply(nil, err)
 		return
@@ -169,7 +177,7 @@ func (c *Conn) Go(method string, params any, reply func(result []byte, err error
 	c.socket.Send(append(head, ','), body[len("{"):])
 }
 
-func (c *Conn) register(reply func([]byte, error)) (uint64, error) {
+func (c *Conn) register(call openCall) (uint64, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if err := c.checkRoom(); err != nil {
@@ -177,7 +185,7 @@ func (c *Conn) register(reply func([]byte, error)) (uint64, error) {
 	}
 	c.lastID++
 	c.counts.made++
-	c.calls[c.lastID] = reply
+	c.calls[c.lastID] = call
 	return c.lastID, nil
 }
 
@@ -207,11 +215,10 @@ func (c *Conn) call(ctx context.Context, method string, params, result any, ende
 type pendingCall func(context.Context) error
 
 func (c *Conn) begin(method string, params, result any, ended func()) pendingCall {
-	var answer []byte
+	var answer answer
 	replied := make(chan error, 1)
-	c.Go(method, params, func(result []byte, err error) {
+	c.ask(method, params, result, &answer, func(err error) {
 		ended()
-		answer = result
 		replied <- err
 	})
 	return func(ctx context.Context) error {
@@ -222,7 +229,7 @@ func (c *Conn) begin(method string, params, result any, ended func()) pendingCal
 			if err != nil || result == nil {
 				return err
 			}
-			return Decode(answer, result)
+			return answer.into(result)
 		}
 	}
 }
@@ -315,8 +322,8 @@ func (c *Conn) read() {
 	calls, sends, err := c.calls, c.sends, c.err
 	c.calls, c.sends = nil, nil
 	c.mu.Unlock()
-	for _, reply := range calls {
-		reply(nil, err)
+	for _, call := range calls {
+		call.reply(nil, err)
 	}
 	for _, send := range sends {
 		send.reply(nil, err)
@@ -340,22 +347,29 @@ func (c *Conn) dispatch(message []byte) error {
 		c.notify(in.Params)
 		return nil
 	}
-	c.mu.Lock()
-	reply := c.calls[in.ID]
-	delete(c.calls, in.ID)
-	c.counts.noteAnswer()
-	c.mu.Unlock()
-	switch {
+	switch reply := c.answered(in.ID).reply; {
 	case reply == nil && in.Error != nil:
 		return in.Error
 	case reply == nil:
-		return errors.New("the node answered a call that was not made")
+		return errNotAsked
 	case in.Error != nil:
 		reply(nil, in.Error)
 	default:
 		reply(in.Result, nil)
 	}
 	return nil
+}
+
+var errNotAsked = errors.New("the node answered a call that was not made")
+
+// answered removes a call from the open ones, and returns it. It is zero if there was none.
+func (c *Conn) answered(id uint64) openCall {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	call := c.calls[id]
+	delete(c.calls, id)
+	c.counts.noteAnswer()
+	return call
 }
 
 func (c *Conn) dispatchEvent(text, receipts []byte) (err error) {

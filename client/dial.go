@@ -127,7 +127,7 @@ func (p *pool) greet(ctx context.Context, node int, ahead *chain.Payment, putOff
 	ctx, cancel := context.WithTimeout(ctx, 2*p.config.Patience) // for up to four round trips
 	defer cancel()
 	began := uptime()
-	subprotocols := []string{compact.Subprotocol, socket.TextOnly, compact.EventsSubprotocol, compact.DeflateSubprotocol, versionSubprotocol, api.GreetingSubprotocol}
+	subprotocols := []string{compact.QuestionsSubprotocol, compact.Subprotocol, socket.TextOnly, compact.EventsSubprotocol, compact.DeflateSubprotocol, versionSubprotocol, api.GreetingSubprotocol}
 	if isSpare(ctx) {
 		subprotocols = append(subprotocols, api.SpareSubprotocol)
 	}

@@ -135,7 +135,7 @@ func FuzzAnswer(f *testing.F) {
 		}
 		seen := trail{known: true, head: chain.Position{Seq: 2}, unlocked: []api.Receipt{*payment.Receipt}}
 		conn := &Conn{
-			calls:         map[uint64]func([]byte, error){1: judge},
+			calls:         map[uint64]openCall{1: {reply: judge}},
 			subscriptions: map[uint64]func(api.Event){1: func(event api.Event) { _ = seen.extend(&event, "node") }},
 		}
 		_ = conn.dispatch(message)

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"kestrel/api"
+	"kestrel/api/compact"
 	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/internal/access"
@@ -59,8 +60,9 @@ func (c rewritingConn) Read(b []byte) (int, error) {
 
 func (c rewritingConn) Write(b []byte) (int, error) { return c.Conn.Write(withoutCompression(b)) }
 
-// withoutCompression takes that offer out of a handshake, so that a test can read the answers.
+// withoutCompression takes that offer and the one of compact questions out of a handshake, so that a test can read the answers.
 func withoutCompression(b []byte) []byte {
+	b = bytes.Replace(b, []byte(compact.QuestionsSubprotocol), []byte("kestrel.nothing.2"), 1)
 	return bytes.Replace(b, []byte("kestrel.deflate"), []byte("kestrel.nothing"), 1)
 }
 

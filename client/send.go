@@ -98,6 +98,9 @@ func (c *Conn) sendCompact(payment []byte, send openSend) error {
 }
 
 func (c *Conn) dispatchCompact(answer compact.Answer) error {
+	if answer.Payment != nil || answer.Absence != nil {
+		return c.dispatchRecord(answer)
+	}
 	var in incoming
 	if answer.Response != nil {
 		if err := Decode(answer.Response, &in); err != nil {

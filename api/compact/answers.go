@@ -9,7 +9,7 @@ import (
 )
 
 // The kinds of record that a node writes. The first three state a value, which holds until the next record of their kind.
-// The others each answer one send.
+// The next three each answer one send, and the last two a question.
 const (
 	kindAsOf = iota + 1
 	kindAcceptance
@@ -17,6 +17,9 @@ const (
 	kindAccepted
 	kindFailed
 	kindResponse
+	kindAnchor
+	kindPayment
+	kindAbsence
 )
 
 // An AnswerWriter writes one connection's answers, in any order.
@@ -25,6 +28,8 @@ type AnswerWriter struct {
 	asOf       *api.AsOf
 	acceptance *api.Acceptance
 	failure    *api.Error
+	absence    *lastAbsence
+	anchors    statedAnchors
 	// next is the number after that of the latest answer.
 	next uint64
 }
@@ -81,9 +86,12 @@ func appendNumbers(b []byte, numbers ...uint64) []byte {
 
 func appendSized(b, text []byte) []byte { return append(appendNumbers(b, uint64(len(text))), text...) }
 
-// An Answer is a node's answer to one send. It has exactly one of Acceptance, Error and Response.
+// An Answer is a node's answer to one send or question. It has exactly one of Acceptance, Error and Response, or else of Payment and Absence.
 type Answer struct {
-	Number uint64
+	// Number is the send's, or the question's id.
+	Number  uint64
+	Payment *api.Payment
+	Absence *api.Absence
 	// Acceptance comes with AsOf.
 	Acceptance *api.Acceptance
 	AsOf       api.AsOf
@@ -97,6 +105,8 @@ type AnswerReader struct {
 	asOf       *api.AsOf
 	acceptance *api.Acceptance
 	failure    *api.Error
+	absence    lastAbsence
+	anchors    heldAnchors
 	next       uint64
 }
 
@@ -106,7 +116,7 @@ func (r *AnswerReader) Read(message []byte, handle func(Answer) error) error {
 	d := chain.NewDecoder(message)
 	for d.More() {
 		kind := d.Uint8()
-		if kind < kindAccepted {
+		if kind < kindAccepted || kind == kindAnchor {
 			r.readValue(d, kind)
 		} else if answer := r.readAnswer(d, kind); !d.Failed() {
 			if err := handle(answer); err != nil {
@@ -127,6 +137,8 @@ func (r *AnswerReader) readValue(d *chain.Decoder, kind byte) {
 		r.acceptance = &api.Acceptance{
 			Lane: chain.Validator(d.Uint8()), Mark: chain.Mark{Epoch: d.Uvarint(), Number: d.Uvarint()}, LastSlot: chain.Slot(d.Uvarint()),
 		}
+	case kindAnchor:
+		r.anchors.read(d)
 	case kindError:
 		r.failure = new(api.Error)
 		d.Require(json.Unmarshal(take(d, d.Uvarint()), r.failure) == nil, "an error is not JSON")
@@ -136,6 +148,12 @@ func (r *AnswerReader) readValue(d *chain.Decoder, kind byte) {
 }
 
 func (r *AnswerReader) readAnswer(d *chain.Decoder, kind byte) Answer {
+	switch {
+	case kind == kindPayment && r.asOf != nil:
+		return Answer{Number: d.Uvarint(), Payment: r.readPayment(d)}
+	case kind == kindAbsence && r.asOf != nil:
+		return Answer{Number: d.Uvarint(), Absence: r.readAbsence(d)}
+	}
 	zigzag := d.Uvarint()
 	answer := Answer{Number: r.next + (zigzag>>1 ^ -(zigzag & 1))}
 	r.next = answer.Number + 1

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -41,6 +42,10 @@ func TestAnyBytesArriveAsTheyWereSent(t *testing.T) {
 
 func write(w *AnswerWriter, b []byte, a Answer) []byte {
 	switch {
+	case a.Payment != nil:
+		return w.Payment(b, a.Number, a.Payment)
+	case a.Absence != nil:
+		return w.Absence(b, a.Number, a.Absence)
 	case a.Acceptance != nil:
 		return w.Accepted(b, a.Number, *a.Acceptance, a.AsOf)
 	case a.Error != nil:
@@ -132,9 +137,12 @@ func TestTheDocumentedExampleIsExact(t *testing.T) {
 func FuzzAnswers(f *testing.F) {
 	var w AnswerWriter
 	f.Add(example())
+	f.Add(provenExample())
 	f.Add(w.Response(w.Failed(nil, 5, api.Refusef(api.CodeCutOff, "down"), api.AsOf{}), 0, []byte("{}")))
 	f.Fuzz(func(t *testing.T, message []byte) {
 		answers, _ := readAll(new(AnswerReader), message)
+		// A writer takes anchors of one name for the same, and no path of a true proof is so long.
+		answers = slices.DeleteFunc(answers, func(a Answer) bool { return a.Absence != nil || a.Payment != nil && a.Payment.Proof != nil })
 		var w AnswerWriter
 		var again []byte
 		for _, a := range answers {

@@ -41,14 +41,32 @@ func (w *ReceiptWriter) Append(b []byte, r *chain.Receipt, header *chain.Header,
 	if NeedsText(r) {
 		return append(b, inText)
 	}
+	var at *place
+	if w.header != header {
+		at = &place{header.Part, header.Seq, header.Block, api.TimeOf(header.Slot)}
+	}
+	b = appendReceipt(b, r, uint64(index), at, w.header == nil || w.payee != r.Payee)
+	w.header, w.payee = header, r.Payee
+	return b
+}
+
+// A place names a receipt's partial block.
+type place struct {
+	part       uint8
+	seq, block uint64
+	time       api.Timestamp
+}
+
+// appendReceipt leaves out the place if that is nil.
+func appendReceipt(b []byte, r *chain.Receipt, index uint64, at *place, withPayee bool) []byte {
 	first, present := len(b), byte(0)
 	b = append(append(append(append(b, 0), r.ID[:]...), r.Payer[:]...), r.Salt[:]...)
-	b = appendNumbers(r.AppendResult(append(b, byte(r.Lane))), uint64(index), uint64(r.Amount), uint64(r.Expiry), uint64(len(r.Reference)))
+	b = appendNumbers(r.AppendResult(append(b, byte(r.Lane))), index, uint64(r.Amount), uint64(r.Expiry), uint64(len(r.Reference)))
 	b = append(b, r.Reference...)
-	if w.header != header {
-		present, b = present|hasPlace, appendNumbers(append(b, header.Part), header.Seq, header.Block, uint64(api.TimeOf(header.Slot)))
+	if at != nil {
+		present, b = present|hasPlace, appendNumbers(append(b, at.part), at.seq, at.block, uint64(at.time))
 	}
-	if w.header == nil || w.payee != r.Payee {
+	if withPayee {
 		present, b = present|hasPayee, append(b, r.Payee[:]...)
 	}
 	if r.IsRefund() {
@@ -60,7 +78,7 @@ func (w *ReceiptWriter) Append(b []byte, r *chain.Receipt, header *chain.Header,
 	if !r.Details.IsZero() {
 		present, b = present|hasDetails, r.Details.Append(b)
 	}
-	b[first], w.header, w.payee = present, header, r.Payee
+	b[first] = present
 	return b
 }
 

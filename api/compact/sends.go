@@ -1,4 +1,4 @@
-// Package compact encodes kestrel_send, its answers and events' receipts in binary, for a WebSocket that carries many payments.
+// Package compact encodes sends, the questions that follow them, their answers and events' receipts in binary, for a WebSocket that carries many payments.
 // A send costs less than the payment's own size, and the usual answer two bytes. README.md gives the format.
 //
 // Each direction of a connection is one sequence of records, and a binary message holds any number of whole records.
@@ -28,7 +28,7 @@ type SendWriter struct{ chain chain.Hash }
 
 // Append appends a send of an encoded payment, which need not be valid.
 func (w *SendWriter) Append(b, payment []byte) []byte {
-	if rest, same := bytes.CutPrefix(payment, w.chain[:]); same {
+	if rest, same := bytes.CutPrefix(payment, w.chain[:]); same && len(rest) > 0 {
 		return append(binary.AppendUvarint(b, 2*uint64(len(rest))+1), rest...)
 	}
 	if len(payment) >= chainSize {
@@ -39,8 +39,12 @@ func (w *SendWriter) Append(b, payment []byte) []byte {
 
 // A SendReader reads what a SendWriter wrote.
 type SendReader struct {
-	chain chain.Hash
-	next  uint64
+	// Asked is set under [QuestionsSubprotocol]. It handles each question as the others do a send, and does not keep it.
+	Asked func(*Question) bool
+
+	question Question
+	chain    chain.Hash
+	next     uint64
 	// whole holds a payment whose chain was left out.
 	whole []byte
 }
@@ -56,6 +60,12 @@ func (r *SendReader) Scan(message []byte, handle func(number uint64, payment []b
 	d := chain.NewDecoder(message)
 	for d.More() {
 		head := d.Uvarint()
+		if head == questionHead && r.Asked != nil {
+			if r.question.read(d); !d.Failed() && !r.Asked(&r.question) {
+				return nil
+			}
+			continue
+		}
 		sent := take(d, head/2)
 		if d.Failed() {
 			break

@@ -23,13 +23,14 @@ func (c *call) absence(p *api.AbsenceParams) *api.Error {
 		return api.Errorf(api.CodeInvalidParams, "params: %v", err)
 	}
 	if c.server.Sliced != nil {
-		return c.askParent(upwardCall{params: p, afterEnd: p.AfterEnd})
+		return c.askParent(upwardCall{params: p, afterEnd: p.AfterEnd, extra: proofCost - sharedProofCost})
 	}
 	kept, refusal := c.server.kept(p.AfterEnd)
 	if refusal != nil {
 		return refusal
 	}
 	if kept != nil {
+		c.charge(proofCost - sharedProofCost)
 		return c.detachProof(func(ctx context.Context) *api.Error {
 			var proven api.Absence
 			return c.replyAbsence(&proven, c.proveInTurn(ctx, func() (err error) {
@@ -38,6 +39,10 @@ func (c *call) absence(p *api.AbsenceParams) *api.Error {
 			}))
 		})
 	}
+	if claim.ForgottenAt == 0 {
+		return c.proveInCrowd(claim)
+	}
+	c.charge(proofCost - sharedProofCost)
 	pending, err := c.server.full.Absences.Prove(claim)
 	if err != nil {
 		return c.unreadable(err)

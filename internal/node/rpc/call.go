@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"strconv"
 	"strings"
 	"time"
 
@@ -43,6 +44,8 @@ type call struct {
 	batch  *batch // nil unless it came in one
 	// compact is nil unless the call is a compact send, which has a number in place of an id.
 	compact *compactSends
+	// inRecord says that it is a compact question, whose id is its number.
+	inRecord bool
 	// number is its place in its batch, or among its connection's compact sends.
 	number uint64
 	request
@@ -140,7 +143,7 @@ func (c *call) begin(unreadable *api.Error) {
 		return
 	}
 	method, known := c.server.method(c.Method)
-	defer c.server.chargeProcessor(c.awaitProcessor())
+	defer c.chargeProcessor(c.awaitProcessor())
 	if method.ethereum {
 		c.beginEthereum(method, inFlight)
 		return
@@ -371,7 +374,12 @@ func (c *call) accept(id chain.ID, acceptance api.Acceptance, asOf api.AsOf) {
 
 // opening starts a response, up to the member's value.
 func (c *call) opening(member string) []byte {
-	b := append(append(make([]byte, 0, 384), `{"jsonrpc":"2.0","id":`...), c.ID...)
+	b := append(make([]byte, 0, 384), `{"jsonrpc":"2.0","id":`...)
+	if c.inRecord {
+		b = strconv.AppendUint(b, c.number, 10)
+	} else {
+		b = append(b, c.ID...)
+	}
 	return append(append(append(b, `,"`...), member...), `":`...)
 }
 

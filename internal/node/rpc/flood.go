@@ -16,6 +16,8 @@ const (
 	// A question costs questionOverhead beside the time in which it is served, to be read and to have its answer written.
 	// One that takes over longestQuestion has waited for something else.
 	questionOverhead, longestQuestion = 10 * time.Microsecond, time.Millisecond
+	// recordOverhead is the same for a compact question.
+	recordOverhead = 2 * time.Microsecond
 )
 
 // newFloodShare returns the processors for the questions of all connections that ask more than payments need.
@@ -76,8 +78,12 @@ func (c *call) awaitProcessor() (began time.Time) {
 	return time.Now()
 }
 
-func (s *server) chargeProcessor(began time.Time) {
+func (c *call) chargeProcessor(began time.Time) {
+	overhead := questionOverhead
+	if c.inRecord {
+		overhead = recordOverhead
+	}
 	if !began.IsZero() {
-		s.floods.Charge(questionOverhead + min(time.Since(began), longestQuestion))
+		c.server.floods.Charge(overhead + min(time.Since(began), longestQuestion))
 	}
 }

@@ -43,7 +43,7 @@ var methods = map[string]method{
 	api.MethodSend:        {serve: named((*call).send)},
 	api.MethodPayment:     {serve: named((*call).payment), afterEnd: true},
 	api.MethodRequest:     {serve: named((*call).paymentRequest), cost: 5, afterEnd: true},
-	api.MethodAbsence:     {serve: named((*call).absence), cost: proofCost, afterEnd: true},
+	api.MethodAbsence:     {serve: named((*call).absence), cost: sharedProofCost, afterEnd: true},
 	api.MethodTrace:       {serve: named((*call).trace), cost: historyCost, early: true},
 	api.MethodRecords:     {serve: named((*call).records)},
 	api.MethodBalance:     {serve: named((*call).balance)},
@@ -69,6 +69,8 @@ const (
 	proofCost   = 50
 	actCost     = 100 // it may have as many signatures
 	bodiesCost  = 2000
+	// sharedProofCost replaces proofCost for a proof of absence that joins another about the same second.
+	sharedProofCost = 5
 	// freshProofCost replaces proofCost for an awaited receipt of the last freshPartials. All its payers ask at once, and share its tree.
 	freshProofCost = 1
 	// freshPartials outlasts a client's pauses after rate_limited. Otherwise being put off would make each proof dearer, and a busy client could never catch up.

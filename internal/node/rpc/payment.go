@@ -87,7 +87,7 @@ func (c *call) ask(q question) *api.Error {
 		return err
 	}
 	if settled {
-		c.tell(&found)
+		c.tell(&found.Payment)
 		return nil
 	}
 	if err := c.server.room.reserve(c); err != nil {
@@ -97,10 +97,12 @@ func (c *call) ask(q question) *api.Error {
 	return nil
 }
 
-// tell is reply for a finding.
-func (c *call) tell(found *finding) {
-	c.bulky = isWorthDeflating(&found.Payment)
-	c.finish(append(encode.Payment(c.opening("result"), found.Payment), '}'))
+// tell is reply for the answer about a payment.
+func (c *call) tell(answer *api.Payment) {
+	if !c.tellInRecord(answer) {
+		c.bulky = isWorthDeflating(answer)
+		c.finish(append(encode.Payment(c.opening("result"), *answer), '}'))
+	}
 }
 
 // chargeFor charges for a proof, and for an id or a cursor so old that it has to be looked up on the disk.

@@ -73,8 +73,9 @@ func (r *requestCall) answerOrWait(ctx context.Context) *api.Error {
 	case answer.Proof != nil:
 		r.charge(proofCost)
 	}
-	answer.Cursor, r.bulky = "", isWorthDeflating(&answer)
-	return r.reply(&answer)
+	answer.Cursor = ""
+	r.tell(&answer)
+	return nil
 }
 
 // searchIn takes nil while the chain has not ended.

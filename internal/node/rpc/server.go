@@ -40,6 +40,7 @@ type server struct {
 	guard       *guard
 	hub         *stream.Hub
 	room        *waitingRoom
+	crowds      absenceCrowds
 	sealWaits   sealWaits
 	ethereum    *ethereum
 	requests    *requests.Index
@@ -108,6 +109,7 @@ func newServer(ctx context.Context, c Config) *server {
 	s := &server{Config: c, Replica: held, full: c.Replica, stopping: ctx, network: c.Genesis.Network, detached: make(limit.Semaphore, mostDetached)}
 	s.largeRequests, s.spareRequests, s.blocks = make(limit.Semaphore, mostLargeRequests), make(limit.Semaphore, spareLargeRequests), limit.PerProcessors(2)
 	s.proofs, s.paths, s.bodies = limit.PerProcessors(2), make(limit.Semaphore, mostPaths), make(limit.Semaphore, mostBodies)
+	s.crowds.waiting = map[crowdKey][]absentee{}
 	s.sends.Now, s.sends.Final = s.slot, func() chain.Slot { return s.Replica.Tip(chain.Final).Slot }
 	s.upwardWaits = make(limit.Semaphore, mostDetached)
 	s.floods = newFloodShare(c.Role)

@@ -154,7 +154,7 @@ func (s *server) serveSocket(w http.ResponseWriter, r *http.Request) {
 	opened, err := socket.Accept(w, r, socket.Limits{
 		Message: s.Limits.RequestBytes, Backlog: s.Limits.BacklogBytes, Budget: &from.backlogs,
 		ReadPatience: s.Limits.ReadPatience, WritePatience: s.Limits.WritePatience,
-	}, compact.Subprotocol, socket.TextOnly)
+	}, compact.QuestionsSubprotocol, compact.Subprotocol, socket.TextOnly)
 	if err != nil {
 		connection.adopted.Store(false)
 		from.finish()
@@ -201,6 +201,9 @@ func (s *server) converse(from *caller, as viewer, with *session, greeting []str
 			with.socket.Send(nil, response)
 		}
 	}}
+	if with.socket.Subprotocol() == compact.QuestionsSubprotocol {
+		with.compact.reader.Asked = func(q *compact.Question) bool { return s.askInRecord(q, o) }
+	}
 	var problem *api.Error
 	var turnEnds time.Time
 	answeredAhead := len(greeting)

@@ -265,7 +265,7 @@ func (r *waitingRoom) answerWoken() {
 			w.fail(err)
 		case settled:
 			r.dismiss(w)
-			w.tell(&found)
+			w.tell(&found.Payment)
 		default:
 			r.deadlines(w).add(w.deadline, w)
 			r.schedule(w, found.executedAt)

@@ -59,6 +59,9 @@ func build(list []chain.Print, depth int) Set {
 	return Set{children: &[2]Set{build(list[:middle], depth+1), build(list[middle:], depth+1)}, count: len(list)}
 }
 
+// Len returns how many fingerprints it has.
+func (s *Set) Len() int { return s.count }
+
 // Add adds a fingerprint once more.
 func (s *Set) Add(p chain.Print) {
 	depth := 0
@@ -125,10 +128,10 @@ func (s *Set) Root() chain.Hash {
 
 // Prove returns the page on which a fingerprint would be, its path, and whether the fingerprint is absent.
 func (s *Set) Prove(p chain.Print) (page chain.Bytes, path []chain.Hash, absent bool) {
-	path = []chain.Hash{}
+	path = make([]chain.Hash, 0, bits.Len(uint(s.count))+chain.SecondBits) // The caller may go on among the seconds.
 	for depth := 0; s.children != nil; s, depth = &s.children[side(p, depth)], depth+1 {
 		path = append(path, s.children[1-side(p, depth)].Root())
 	}
 	slices.Reverse(path)
-	return chain.AppendPrints(chain.Bytes{}, s.page), path, !slices.Contains(s.page, p)
+	return chain.AppendPrints(make(chain.Bytes, 0, 8*len(s.page)), s.page), path, !slices.Contains(s.page, p)
 }

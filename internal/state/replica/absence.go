@@ -14,11 +14,12 @@ import (
 
 var errPresent = fmt.Errorf("it has been settled or paid, so its absence is %w", ErrNotFound)
 
-// Absences proves that purchases and requests have expired unpaid. It checks each path before it gives it out,
+// Absences proves that purchases and requests have expired unpaid. It checks each second's path before it gives that out,
 // so history that is missing or damaged gives an error, and never a wrong answer.
 type Absences struct {
 	replica *Reader
 	sets    recall[prints.Set]
+	checked checkedSeconds
 
 	mu     sync.Mutex
 	recent []recentRoot
@@ -130,33 +131,64 @@ func (s *savedSnapshot) rootOfAbsence() (api.Absence, bool, error) {
 
 // Result is as in PendingProof. It may read the disk.
 func (p *PendingAbsence) Result() (answer api.Absence, done bool, err error) {
-	as := p.absences
-	if answer, done, err = p.root(); !done {
-		return answer, false, err
+	if p.claim.ForgottenAt != 0 {
+		if answer, done, err = p.certifiedRoot(); done {
+			err = checkAbsence(&answer.Proof.AbsencePath, p.claim, answer.Proof.Closed.Through)
+		}
+		return answer, done && err == nil, err
 	}
-	path := &answer.Proof.AbsencePath
-	if path.Closed.From == 0 {
+	second, done, err := p.Second()
+	if done {
+		answer, err = second.Prove(p.claim.Print)
+	}
+	return answer, done && err == nil, err
+}
+
+// Second is Result for all claims with the same expiry. None may be a lasting request's.
+func (p *PendingAbsence) Second() (_ *ClosedSecond, done bool, _ error) {
+	as, expiry := p.absences, p.claim.Expiry
+	root, done, err := p.certifiedRoot()
+	if !done {
+		return nil, false, err
+	}
+	second, closed := as.checked.find(expiry), root.Proof.Closed
+	if second == nil || second.closed != closed {
+		second = &checkedSecond{expiry: expiry, closed: closed}
+		if second.set, second.above, err = as.read(as.replica.secondsTree(closed.From, closed.Through), expiry); err != nil {
+			return nil, false, err
+		} else if err := second.check(); err != nil {
+			return nil, false, err
+		}
+		as.checked.keep(second)
+	}
+	return &ClosedSecond{second, root}, true, nil
+}
+
+func (p *PendingAbsence) certifiedRoot() (answer api.Absence, done bool, err error) {
+	if answer, done, err = p.root(); done && answer.Proof.Closed.From == 0 {
 		return api.Absence{}, false, fmt.Errorf("no final block proves absence yet, so it is %w", ErrNotFound)
 	}
-	if p.claim.ForgottenAt == 0 {
-		err = as.climb(path, as.replica.secondsTree(path.Closed.From, path.Closed.Through), p.claim)
+	return answer, done, err
+}
+
+// read returns a second's fingerprints, and its path among the seconds.
+func (as *Absences) read(tree *secondsTree, expiry chain.Expiry) (*prints.Set, []chain.Hash, error) {
+	name := chain.Header{Seq: uint64(expiry), Hash: chain.TagPrints.Sum(be.AppendUint32(nil, uint32(expiry)), chain.AppendBool(nil, tree.open != nil))}
+	set, err := as.sets.get(&name, func() (*prints.Set, error) { return tree.set(expiry) })
+	if err != nil {
+		return nil, nil, err
 	}
-	if err == nil {
-		err = checkAbsence(path, p.claim, path.Closed.Through)
-	}
-	return answer, err == nil, err
+	above, err := tree.path(expiry)
+	return set, above, err
 }
 
 // climb sets the page and the path for a claim about a second.
 func (as *Absences) climb(path *chain.AbsencePath, tree *secondsTree, claim chain.Absence) error {
-	name := chain.Header{Seq: uint64(claim.Expiry), Hash: chain.TagPrints.Sum(be.AppendUint32(nil, uint32(claim.Expiry)), chain.AppendBool(nil, tree.open != nil))}
-	set, err := as.sets.get(&name, func() (*prints.Set, error) { return tree.set(claim.Expiry) })
-	if err != nil {
-		return err
+	set, above, err := as.read(tree, claim.Expiry)
+	if err == nil {
+		page, below, _ := set.Prove(claim.Print)
+		path.Page, path.Path = page, append(below, above...)
 	}
-	page, below, _ := set.Prove(claim.Print)
-	above, err := tree.path(claim.Expiry)
-	path.Page, path.Path = page, append(below, above...)
 	return err
 }
 

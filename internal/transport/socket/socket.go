@@ -69,6 +69,9 @@ func (s *Socket) open(frames *websocket.Conn) {
 // TextOnly is a subprotocol that means the same as none. A browser that offers any subprotocol needs one to be chosen.
 const TextOnly = "kestrel.json"
 
+// Subprotocol returns the one that both ends named, if any.
+func (s *Socket) Subprotocol() string { return s.frames.Subprotocol() }
+
 // Binary reports whether both ends named the same subprotocol, other than TextOnly, which gives binary messages a meaning of their own.
 func (s *Socket) Binary() bool {
 	agreed := s.frames.Subprotocol()

@@ -1,0 +1,81 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+	"sync"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/state/prints"
+)
+
+// A ClosedSecond has all that the proofs of absence for one expiry share, and has been checked against their root.
+// It is safe for concurrent use.
+type ClosedSecond struct {
+	*checkedSecond
+	root api.Absence
+}
+
+// Prove returns the proof for a fingerprint, from memory. The caller must not change its anchor.
+func (s *ClosedSecond) Prove(print chain.Print) (api.Absence, error) {
+	page, below, absent := s.set.Prove(print)
+	if !absent {
+		return api.Absence{}, errPresent
+	}
+	answer := s.root
+	answer.Proof.Page, answer.Proof.Path = page, append(below, s.above...)
+	return answer, nil
+}
+
+// A checkedSecond is one expiry's fingerprints, and the path that leads from them to a root.
+type checkedSecond struct {
+	expiry chain.Expiry
+	closed chain.Closed
+	set    *prints.Set
+	above  []chain.Hash
+}
+
+// check says why the second's proofs would not convince a client. One path will do, since all pages are under the set's root.
+func (s *checkedSecond) check() error {
+	for claim := (chain.Absence{Expiry: s.expiry}); ; claim.Print++ {
+		page, below, _ := s.set.Prove(claim.Print)
+		path := chain.AbsencePath{Closed: s.closed, Page: page, Path: append(below, s.above...)}
+		if err := checkAbsence(&path, claim, s.closed.Through); !errors.Is(err, errPresent) {
+			return err
+		}
+	}
+}
+
+// Beside the latest, up to keptSeconds are kept, while they have no more than keptPrints. Each of those takes about 16 bytes.
+const keptSeconds, keptPrints = 64, 1 << 21
+
+// checkedSeconds keeps the latest that proofs were asked for, whatever the garbage collector does. The newest is last.
+type checkedSeconds struct {
+	mu     sync.Mutex
+	latest []*checkedSecond
+}
+
+func (cs *checkedSeconds) find(expiry chain.Expiry) *checkedSecond {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	for _, s := range slices.Backward(cs.latest) {
+		if s.expiry == expiry {
+			return s
+		}
+	}
+	return nil
+}
+
+func (cs *checkedSeconds) keep(fresh *checkedSecond) {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	older := slices.DeleteFunc(cs.latest, func(s *checkedSecond) bool { return s.expiry == fresh.expiry })
+	first := len(older)
+	for room := keptPrints; first > max(len(older)-keptSeconds, 0); first-- {
+		if room -= older[first-1].set.Len(); room < 0 {
+			break
+		}
+	}
+	cs.latest = append(slices.Delete(older, 0, first), fresh)
+}
