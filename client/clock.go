@@ -81,6 +81,16 @@ func (p *pool) askTime(ctx context.Context, l *link) error {
 	return p.takeTime(ctx, l, &status, asked)
 }
 
+// askTimeTogether is askTime for a crowd, such as the purchases that an overload has let expire. They share a question that is put after they came.
+func (p *pool) askTimeTogether(ctx context.Context, l *link) error {
+	for came := uptime(); ; {
+		asking := l.askingTime.join(p.open, func(ctx context.Context) error { return p.askTime(ctx, l) })
+		if err := asking.wait(ctx); asking.began >= came || ctx.Err() != nil {
+			return err
+		}
+	}
+}
+
 // takeTime sets the clock by a status that was asked for at the instant. A stale node's time is old, and a chain has none before its first block.
 // A time that is too late would stretch all that the client signs, so the node must prove one that is later than expected.
 func (p *pool) takeTime(ctx context.Context, l *link, status *api.Status, asked instant) error {

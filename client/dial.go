@@ -138,7 +138,7 @@ func (p *pool) greet(ctx context.Context, node int, ahead *chain.Payment, putOff
 	if err != nil {
 		return nil, err
 	}
-	l := &link{Conn: conn, node: node, roundTrip: (uptime() - began) / handshakes(p.config.URLs[node]), askingEpochs: make(chan struct{}, 1)}
+	l := &link{Conn: conn, node: node, roundTrip: (uptime() - began) / handshakes(p.config.URLs[node]), askingEpochs: make(chan struct{}, 1), line: make(chan struct{}, 1)}
 	l.place.spare = isSpare(ctx)
 	return l, p.closeOnError(l, l.introduce(ctx, p.clock.read, ahead, putOff))
 }

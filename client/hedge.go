@@ -21,6 +21,20 @@ func (p *pursuit) orHedge(ctx context.Context, stage retry.Stage, began time.Dur
 	return p.orHedgeAt(ctx, stage, began+limit, func(context.Context) bool { return true }, await)
 }
 
+// linkOrHedge returns the link to the pursuit's node. Only a new connection can be overdue.
+func (p *pursuit) linkOrHedge(ctx context.Context) (*link, error) {
+	node := p.Node
+	if l := p.nodes.openLink(node); l != nil {
+		return l.useFor(ctx), nil
+	}
+	var l *link
+	err := p.orHedge(ctx, retry.Connection, uptime(), func(ctx context.Context) (err error) {
+		l, err = p.nodes.link(ctx, node)
+		return err
+	})
+	return l, err
+}
+
 // orHedgeSend is orHedge for an acceptance. It leaves a node sooner if that does not even tell its status, unless a hedge would cost a prompt.
 func (p *pursuit) orHedgeSend(ctx context.Context, l *link, await func(context.Context) error) error {
 	sentAt, answered := p.sentAt, l.traffic().answered

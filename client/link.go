@@ -33,7 +33,10 @@ type link struct {
 	// final is the anchor of the latest final block that the node has given.
 	final       atomic.Pointer[chain.Anchor]
 	askingFinal singleFlight
-	place       place
+	askingTime  singleFlight
+	// line is held by the first of the purchases that wait out a burst: see awaitRoom.
+	line  chan struct{}
+	place place
 	// glance is the latest answer to glanceAt, and glancing says that another is awaited.
 	glance   atomic.Pointer[glance]
 	glancing atomic.Bool

@@ -109,6 +109,17 @@ func (p *pool) shut() {
 	}
 }
 
+// openLink returns the shared connection to a node, or nil if there is none.
+func (p *pool) openLink(node int) *link {
+	p.mu.Lock()
+	l := p.links[node]
+	p.mu.Unlock()
+	if l == nil || l.Err() != nil {
+		return nil
+	}
+	return l
+}
+
 // link returns the shared connection to a node, and makes it if need be.
 func (p *pool) link(ctx context.Context, node int) (*link, error) {
 	p.mu.Lock()

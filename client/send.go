@@ -41,6 +41,12 @@ func (c *Conn) backedUp(repeat bool) bool {
 	return c.backlog.Room(0, repeat, uptime()) == retry.BackedUp
 }
 
+func (c *Conn) isBusy(repeat bool) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.err == nil && c.backlog.Room(c.reserved, repeat, uptime()) == retry.Busy
+}
+
 // reserve keeps a place for a send that is still to be signed, if there is room. The caller must then release it.
 func (c *Conn) reserve(repeat bool) retry.Room {
 	c.mu.Lock()

@@ -31,6 +31,10 @@ func (q *FairQueue[K, V]) Pop() V {
 	own := q.waiting[key]
 	value := own[0]
 	clear(own[:1])
+	if len(q.turns) == 1 && len(own) > 1 {
+		q.waiting[key] = own[1:]
+		return value
+	}
 	clear(q.turns[:1])
 	if q.turns = q.turns[1:]; len(own) == 1 {
 		delete(q.waiting, key)

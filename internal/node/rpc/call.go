@@ -49,7 +49,7 @@ type call struct {
 	// number is its place in its batch, or among its connection's compact sends.
 	number uint64
 	request
-	// health is the node's at the call's last look, and waited says that the call has waited since. Only look sets health.
+	// health is the node's at the call's last look, and waited says that the call has waited since. Only look and the waiting room set health.
 	health Health
 	waited bool
 	// paid is what it has cost its source so far.

@@ -188,7 +188,7 @@ func (c *call) notBefore(seq uint64, level chain.Level, then func() *api.Error) 
 
 // lockInDoubt reports whether the node's latest lock is that of a restart which has not begun.
 func (c *call) lockInDoubt() bool {
-	return c.server.Replica.Epochs.AwaitsRestart(c.server.Replica.Tips().Locked.Seq)
+	return c.server.Replica.Epochs.AwaitsRestart(c.server.Replica.Tip(chain.Locked).Seq)
 }
 
 // await tries the condition after each change to the replica, and reports whether it came to hold.

@@ -23,6 +23,8 @@ type question struct {
 	shown replica.Cursor
 	// known is the replica's answer without a proof, if the call has just had that. It may have come from the disk.
 	known *api.Payment
+	// looksSettled says that the next answer will very likely be the one to give, so that it may as well have its proof.
+	looksSettled bool
 	// level is the one to wait for, if any.
 	level                   chain.Level
 	timeoutMS               int
@@ -74,14 +76,24 @@ func (c *call) payment(p *api.PaymentParams) *api.Error {
 	if c.chargeFor(&q); c.server.lacksPayment(&q) {
 		return c.paymentFromParent(p, q)
 	}
-	if c.health.ended {
+	if c.health.ended || p.NotBefore == 0 {
 		return c.ask(q)
 	}
-	return c.notBefore(p.NotBefore, chain.Provisional, func() *api.Error { return c.ask(q) })
+	return c.askNotBefore(p.NotBefore, q)
+}
+
+func (c *call) askNotBefore(seq uint64, q question) *api.Error {
+	return c.notBefore(seq, chain.Provisional, func() *api.Error { return c.ask(q) })
 }
 
 // ask answers the question now, or leaves the call in the waiting room.
 func (c *call) ask(q question) *api.Error {
+	var last lastAnswer
+	if q.known == nil {
+		last.until = c.server.Replica.Changed()
+	}
+	// After its expiry any receipt is final, and may have to be read from the disk.
+	q.looksSettled = q.id.Expiry().LastSlot() <= c.server.Replica.Tip(chain.Final).Slot
 	found, settled, err := c.answer(&q, q.level == 0)
 	if err != nil {
 		return err
@@ -93,7 +105,8 @@ func (c *call) ask(q question) *api.Error {
 	if err := c.server.room.reserve(c); err != nil {
 		return err
 	}
-	c.server.room.enter(c, q)
+	last.executedAt = found.executedAt
+	c.server.room.enter(c, &q, last)
 	return nil
 }
 
@@ -133,12 +146,15 @@ type finding struct {
 
 // answer returns what is known, and whether that is the answer to give. Only then does it pay for a proof.
 func (c *call) answer(q *question, urgent bool) (found finding, settled bool, err *api.Error) {
-	found, err = c.lookUp(q, false)
+	proven := q.proof && (urgent || q.looksSettled) && q.known == nil
+	found, err = c.lookUp(q, proven)
 	if err == nil && q.proof && found.Receipt != nil && (urgent || q.settledBy(&found.Payment)) {
 		if q.level != 0 && found.executedAt+freshPartials <= c.server.Replica.Tip(chain.Final).Seq {
 			c.charge(proofCost - freshProofCost)
 		}
-		found, err = c.lookUp(q, true)
+		if !proven {
+			found, err = c.lookUp(q, true)
+		}
 	}
 	settled = urgent || q.settledBy(&found.Payment)
 	if err == nil && settled && found.executedAt == 0 && !q.ignoreParents {

@@ -48,7 +48,7 @@ func (s *submission) conclude(acceptance api.Acceptance, refusal *api.Error) {
 	case refusal != nil:
 		s.refused(refusal)
 	case s.wait != nil:
-		s.server.room.enter(s.call, s.wait.accepted(acceptance))
+		s.server.room.enter(s.call, new(s.wait.accepted(acceptance)), lastAnswer{})
 	default:
 		s.accept(s.payment.ID, acceptance, s.submitted)
 	}

@@ -30,28 +30,18 @@ type waiter struct {
 	watchFrom uint64
 	// woken says that it is in the room's queue, and under no key but its id.
 	woken bool
+	// last is from its latest answer, if it has had one.
+	last    lastAnswer
+	filings [filings]filing
 }
 
-type waiters map[*waiter]struct{}
-
-// An index files waiters under keys.
-type index[K comparable] map[K]waiters
-
-func (x index[K]) add(key K, w *waiter) {
-	if x[key] == nil {
-		x[key] = waiters{}
-	}
-	x[key][w] = struct{}{}
+// A lastAnswer is what the room needs of one that did not end a wait.
+type lastAnswer struct {
+	// executedAt is as in a finding.
+	executedAt uint64
+	// until is closed once the replica has changed since then. It is only set on arrival.
+	until <-chan struct{}
 }
-
-func (x index[K]) remove(key K, w *waiter) {
-	if delete(x[key], w); len(x[key]) == 0 {
-		delete(x, key)
-	}
-}
-
-// An agenda files waiters under a rising number that they wait to see reached.
-type agenda = index[uint64]
 
 // The waitingRoom holds the calls that wait for a payment. It never works out an
 // answer itself: the feed only tells it whom to wake, and it asks the replica
@@ -69,7 +59,7 @@ type waitingRoom struct {
 	// Only run touches these.
 	opened              time.Time
 	cursor              replica.Cursor
-	byID                index[chain.ID]
+	byID                *index[chain.ID]
 	locked, final, slot agenda
 	// These two are by deadline. The waiters in patient stay when the node goes stale.
 	time, patient agenda
@@ -85,8 +75,9 @@ type waitingRoom struct {
 
 func newWaitingRoom(s *server) *waitingRoom {
 	return &waitingRoom{
-		server: s, arrived: make(chan struct{}, 1), opened: time.Now(), cursor: s.Replica.Feed.Start(), byID: index[chain.ID]{},
-		locked: agenda{}, final: agenda{}, slot: agenda{}, time: agenda{}, patient: agenda{}, watchers: agenda{},
+		server: s, arrived: make(chan struct{}, 1), opened: time.Now(), cursor: s.Replica.Feed.Start(), byID: newIndex[chain.ID](byItsID),
+		locked: newIndex[uint64](byMilestone), final: newIndex[uint64](byMilestone), slot: newIndex[uint64](byMilestone),
+		time: newIndex[uint64](byDeadline), patient: newIndex[uint64](byDeadline), watchers: newIndex[uint64](byCursor),
 	}
 }
 
@@ -101,8 +92,8 @@ func (r *waitingRoom) reserve(c *call) *api.Error {
 
 func (r *waitingRoom) release() { r.seated.Add(-1) }
 
-func (r *waitingRoom) enter(c *call, q question) {
-	w := &waiter{call: c, question: q, deadline: r.ticks(q.timeout() + healthPoll)}
+func (r *waitingRoom) enter(c *call, q *question, last lastAnswer) {
+	w := &waiter{call: c, question: *q, last: last, deadline: r.ticks(q.timeout() + healthPoll)}
 	r.mu.Lock()
 	r.arrivals = append(r.arrivals, w)
 	r.mu.Unlock()
@@ -134,7 +125,7 @@ func (r *waitingRoom) run(ctx context.Context) {
 		for waiting := true; waiting; {
 			r.answerWoken()
 			tick, more := clock.C, (<-chan struct{})(nil)
-			if len(r.byID) == 0 {
+			if len(r.byID.latest) == 0 {
 				tick = nil // a ticker that nobody waits for wakes nothing
 			} else if !r.woken.Empty() {
 				more = closed
@@ -162,9 +153,13 @@ func (r *waitingRoom) seatArrivals() {
 	arrivals := r.arrivals
 	r.arrivals = nil
 	r.mu.Unlock()
+	tips, changed := r.server.Replica.Tips(), r.server.Replica.Changed()
 	for _, w := range arrivals {
-		r.byID.add(w.id, w)
-		r.wakeOne(w)
+		if r.byID.add(w.id, w); w.last.until == changed && w.present.Err() == nil {
+			r.file(w, &tips) // Asking again would give the same answer.
+		} else {
+			r.wakeOne(w)
+		}
 	}
 }
 
@@ -203,15 +198,15 @@ func (r *waitingRoom) wakeAffected() {
 }
 
 func (r *waitingRoom) wakeMatches(frame *chain.Frame) {
-	for i := 0; i < len(frame.Receipts) && len(r.byID) > 0; i++ {
-		r.wake(r.byID[frame.Receipts[i].ID])
+	for i := 0; i < len(frame.Receipts) && len(r.byID.latest) > 0; i++ {
+		r.byID.each(frame.Receipts[i].ID, r.wakeOne)
 	}
 }
 
 func (r *waitingRoom) wakeUpTo(a agenda, reached uint64) {
-	for milestone, due := range a {
+	for milestone := range a.latest {
 		if milestone <= reached {
-			r.wake(due)
+			a.each(milestone, r.wakeOne)
 		}
 	}
 }
@@ -221,18 +216,12 @@ func (r *waitingRoom) wakeDeserted() {
 		return
 	}
 	r.swept = time.Now()
-	for _, some := range r.byID {
-		for w := range some {
+	for id := range r.byID.latest {
+		r.byID.each(id, func(w *waiter) {
 			if w.present.Err() != nil {
 				r.wakeOne(w)
 			}
-		}
-	}
-}
-
-func (r *waitingRoom) wake(some waiters) {
-	for w := range some {
-		r.wakeOne(w)
+		})
 	}
 }
 
@@ -248,8 +237,13 @@ func (r *waitingRoom) wakeOne(w *waiter) {
 
 // answerWoken serves one round of the queue.
 func (r *waitingRoom) answerWoken() {
+	if r.woken.Empty() {
+		return
+	}
 	// The tips are read before the answers, so that no lock can slip in between unnoticed.
-	tips := r.server.Replica.Tips()
+	// One look at the node's health does for the round, since it comes after all its calls, and before all that they read.
+	tips, health, now := r.server.Replica.Tips(), r.server.Node.Health(), r.ticks(0)
+	r.stale = r.stale || !health.current()
 	for served := 0; served < answersPerRound && !r.woken.Empty(); served++ {
 		w := r.woken.Pop()
 		if w.woken = false; w.present.Err() != nil {
@@ -257,9 +251,9 @@ func (r *waitingRoom) answerWoken() {
 			w.fail(api.Errorf(api.CodeCutOff, "the wait was given up, because its connection is closing"))
 			continue
 		}
-		w.look()
-		r.stale = r.stale || !w.health.current()
-		switch found, settled, err := w.answer(&w.question, r.ticks(0) >= w.deadline); {
+		w.health, w.waited = health, false
+		w.looksSettled = w.last.executedAt != 0 && w.last.executedAt <= tips.At(w.level).Seq
+		switch found, settled, err := w.answer(&w.question, now >= w.deadline); {
 		case err != nil:
 			r.dismiss(w)
 			w.fail(err)
@@ -267,11 +261,18 @@ func (r *waitingRoom) answerWoken() {
 			r.dismiss(w)
 			w.tell(&found.Payment)
 		default:
-			r.deadlines(w).add(w.deadline, w)
-			r.schedule(w, found.executedAt)
-			r.watch(w, found.executedAt, &tips)
+			w.last = lastAnswer{executedAt: found.executedAt}
+			r.file(w, &tips)
 		}
 	}
+}
+
+// file puts a waiter under all that could change its last answer. The tips must not be later than that.
+func (r *waitingRoom) file(w *waiter, tips *replica.Tips) {
+	r.stale = r.stale || !w.health.current()
+	r.deadlines(w).add(w.deadline, w)
+	r.schedule(w, w.last.executedAt)
+	r.watch(w, w.last.executedAt, tips)
 }
 
 func (r *waitingRoom) dismiss(w *waiter) {

@@ -10,7 +10,7 @@ import (
 )
 
 // A Set is a trie of fingerprints, whose shape follows from its members alone. It may hold one twice. The zero Set is empty.
-// Once Root has been called, several goroutines may call Root and Prove.
+// Once Root has been called, several goroutines may call Root, Has and Prove.
 type Set struct {
 	// A branch has children, and a leaf a page in rising order.
 	children *[2]Set
@@ -124,6 +124,14 @@ func (s *Set) Root() chain.Hash {
 		sums.Flush()
 	}
 	return s.hash
+}
+
+// Has reports whether it holds a fingerprint.
+func (s *Set) Has(p chain.Print) bool {
+	for depth := 0; s.children != nil; depth++ {
+		s = &s.children[side(p, depth)]
+	}
+	return slices.Contains(s.page, p)
 }
 
 // Prove returns the page on which a fingerprint would be, its path, and whether the fingerprint is absent.

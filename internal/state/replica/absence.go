@@ -19,7 +19,6 @@ var errPresent = fmt.Errorf("it has been settled or paid, so its absence is %w",
 type Absences struct {
 	replica *Reader
 	sets    recall[prints.Set]
-	checked checkedSeconds
 
 	mu     sync.Mutex
 	recent []recentRoot
@@ -151,7 +150,7 @@ func (p *PendingAbsence) Second() (_ *ClosedSecond, done bool, _ error) {
 	if !done {
 		return nil, false, err
 	}
-	second, closed := as.checked.find(expiry), root.Proof.Closed
+	second, closed := as.replica.Payments.checked.find(expiry), root.Proof.Closed
 	if second == nil || second.closed != closed {
 		second = &checkedSecond{expiry: expiry, closed: closed}
 		if second.set, second.above, err = as.read(as.replica.secondsTree(closed.From, closed.Through), expiry); err != nil {
@@ -159,7 +158,7 @@ func (p *PendingAbsence) Second() (_ *ClosedSecond, done bool, _ error) {
 		} else if err := second.check(); err != nil {
 			return nil, false, err
 		}
-		as.checked.keep(second)
+		as.replica.Payments.checked.keep(second)
 	}
 	return &ClosedSecond{second, root}, true, nil
 }

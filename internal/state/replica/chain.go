@@ -115,7 +115,7 @@ func (c *Chain) savedCertificate(v *view, seq uint64) (*chain.Certificate, error
 // anchor returns the headers from seq from to the first certificate at or after seq through.
 // If through is provisional, the anchor is the first header alone.
 func (c *Chain) anchor(v *view, from, through uint64) (chain.Anchor, error) {
-	var anchor chain.Anchor
+	anchor := chain.Anchor{Headers: make([]chain.Header, 0, min(through-from, chain.PartialsPerBlock)+1)}
 	for seq := from; anchor.Certificate == nil; seq++ {
 		if seq > max(v.locked, through) {
 			// The chain in this view ends with a snapshot, which brings no certificate of its own.

@@ -83,8 +83,11 @@ func (ps *Payments) searchPurchases(v *view, id chain.ID) (*api.Receipt, error) 
 }
 
 // indexed returns the places at which a purchase may have been settled. In an overload thousands of sends
-// arrive just after their expiry, so it reads the whole row only if its pages cannot say.
+// arrive just after their expiry, so it goes by a second that proofs of absence have brought into memory, and reads the whole row only if its pages cannot say.
 func (ps *Payments) indexed(id *chain.ID) (places []uint64, err error) {
+	if second := ps.checked.find(id.Expiry()); second != nil && !second.set.Has(chain.PrintOf(*id)) {
+		return nil, nil
+	}
 	var searched bool
 	ps.store.Browse(store.Purchases, uint64(id.Expiry()), func(row *io.SectionReader) { places, searched = indexrow.Search(row, id) })
 	if searched {

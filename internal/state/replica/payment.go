@@ -15,6 +15,8 @@ type Payments struct {
 	finalRecord func(chain.RecordKey) (chain.Record, bool)
 
 	trees recall[chain.Tree]
+	// checked is filled by the proofs of absence.
+	checked checkedSeconds
 }
 
 // Payment tells what became of a purchase, as of the shown chain. With a last slot
