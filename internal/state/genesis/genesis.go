@@ -65,7 +65,10 @@ func assemble(terms chain.Genesis, rows []byte) (*Genesis, error) {
 	if terms.BeginsIn > chain.LatestProtocol {
 		return nil, fmt.Errorf("the chain began in version %d of the protocol, and this build implements only up to %d. Upgrade it", terms.BeginsIn, chain.LatestProtocol)
 	}
+	digest := make(chan [sha256.Size]byte, 1)
+	go func() { digest <- sha256.Sum256(rows) }()
 	opening, err := ledger.NewOpening(rows)
+	file := <-digest
 	if err != nil {
 		return nil, err
 	}
@@ -73,7 +76,7 @@ func assemble(terms chain.Genesis, rows []byte) (*Genesis, error) {
 	if terms.Accounts = uint64(opening.Len()); terms.Parent == nil {
 		terms.Supply = opening.Supply()
 	}
-	network, err := chain.NewNetwork(terms.WithFile(sha256.Sum256(rows)))
+	network, err := chain.NewNetwork(terms.WithFile(file))
 	if err != nil {
 		return nil, err
 	}

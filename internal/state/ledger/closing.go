@@ -77,11 +77,16 @@ func (r *recordLog) inTable(table chain.Table) func(yield func(stored) bool) {
 // deriveFromRequests restores what a loaded ledger keeps of them outside their records.
 func (l *Ledger) deriveFromRequests() {
 	var lasting []chain.Print
-	for s := range l.records.inTable(chain.RequestTable) {
-		if !s.isBrief() {
-			lasting = append(lasting, requestPrint(s))
-		} else if !l.Forgot(s.deadline()) {
-			l.replay.paid[s.deadline()] = append(l.replay.paid[s.deadline()], requestPrint(s))
+	type request struct {
+		print    chain.Print
+		deadline chain.Expiry
+		brief    bool
+	}
+	for r := range fromTable(l, chain.RequestTable, func(s stored) request { return request{requestPrint(s), s.deadline(), s.isBrief()} }) {
+		if !r.brief {
+			lasting = append(lasting, r.print)
+		} else if !l.Forgot(r.deadline) {
+			l.replay.paid[r.deadline] = append(l.replay.paid[r.deadline], r.print)
 		}
 	}
 	l.closing.lasting, l.closing.unsaved = *prints.Of(lasting), l.closing.edge.Nodes()

@@ -6,11 +6,9 @@ import "kestrel/chain"
 func (l *Ledger) Homes(yield func(account, keeper chain.Address) bool) {
 	l.merging.RLock()
 	defer l.merging.RUnlock()
-	for _, g := range l.records.segments {
-		for _, s := range g.all {
-			if s.table() == chain.HomesTable && !yield(chain.Address(s.parts()), chain.Address(s.value())) {
-				return
-			}
+	for s := range fromTable(l, chain.HomesTable, func(s stored) stored { return s }) {
+		if !yield(chain.Address(s.parts()), chain.Address(s.value())) {
+			return
 		}
 	}
 }

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"iter"
 	"slices"
 
 	"kestrel/chain"
@@ -33,16 +34,14 @@ func readSegment(data, live []byte, summary chain.Segment) (*segment, error) {
 		return nil, errFalsePiece
 	}
 	g := &segment{data: slices.Clip(data), bounds: make([]uint32, 1, rows+1), live: bytes.Clone(live)}
-	d := chain.NewDecoder(g.data)
-	for row := range rows {
-		var r chain.Record
-		r.Read(d)
-		g.bounds = append(g.bounds, g.bounds[row]+uint32(r.Size()))
+	for end := 0; len(g.bounds) <= rows; g.bounds = append(g.bounds, uint32(end)) {
+		length, whole := firstLength(data[end:])
+		if end += length; !whole {
+			return nil, errFalsePiece
+		}
 	}
-	if err := d.Finish(); err != nil {
-		return nil, err
-	}
-	if g.hash(); g.summary != summary {
+	// Records that have the certified hash are well formed.
+	if g.hash(); g.summary != summary || int(g.bounds[rows]) != size {
 		return nil, errFalsePiece
 	}
 	for row := range rows {
@@ -62,13 +61,44 @@ func (r *recordLog) standings(yield func(*chain.Address, chain.Standing) bool) {
 	}
 }
 
+// fromTable returns what a function makes of the base's records of one table, in their order. It reads the segments side by side.
+func fromTable[T any](l *Ledger, table chain.Table, of func(stored) T) iter.Seq[T] {
+	lists := make([][]T, len(l.records.segments))
+	l.sideBySide(len(lists), func(i int) {
+		for _, s := range l.records.segments[i].all {
+			if s.table() == table {
+				lists[i] = append(lists[i], of(s))
+			}
+		}
+	})
+	return func(yield func(T) bool) {
+		for _, list := range lists {
+			for _, item := range list {
+				if !yield(item) {
+					return
+				}
+			}
+		}
+	}
+}
+
 // deriveFromStandings restores what a loaded ledger keeps of them outside their records.
 func (l *Ledger) deriveFromStandings() {
-	for address, standing := range l.records.standings {
-		if l.base.stored += standing.Stored; standing.Flags != 0 {
-			number, _ := l.accounts.find(address)
-			s := l.accounts.sectionOf(number)
-			s.setFlags(int(number-s.first), standing.Flags)
+	type kept struct {
+		stored uint64
+		number account
+		flags  chain.Flags
+	}
+	for k := range fromTable(l, chain.StandingTable, func(s stored) (k kept) {
+		standing := s.standing()
+		if k.stored, k.flags = standing.Stored, standing.Flags; k.flags != 0 {
+			k.number, _ = l.accounts.find((*chain.Address)(s.parts()))
+		}
+		return k
+	}) {
+		if l.base.stored += k.stored; k.flags != 0 {
+			s := l.accounts.sectionOf(k.number)
+			s.setFlags(int(k.number-s.first), k.flags)
 		}
 	}
 }

@@ -43,6 +43,17 @@ func (s stored) isBrief() bool { return s.deadline() != 0 && !s.isOwned() }
 
 func (s stored) value() []byte { return s[s.keyEnd()+addressSize+2 : len(s) : len(s)] }
 
+// firstLength returns the length of the record that some bytes begin with, unless they end before it does.
+func firstLength(b []byte) (length int, whole bool) {
+	if len(b) <= deadlineSize {
+		return 0, false
+	}
+	if length = stored(b).keyEnd() + addressSize + 2; length <= len(b) {
+		length += int(be.Uint16(b[length-2:]))
+	}
+	return length, length <= len(b)
+}
+
 // tombstone returns what stands for the record's removal in a list of changes: its encoding up to the end of its key.
 func (s stored) tombstone() stored { return s[:s.keyEnd()] }
 

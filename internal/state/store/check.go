@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/batchrepr"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 	"github.com/cockroachdb/pebble/v2/wal"
 
 	"kestrel/chain"
@@ -223,15 +224,24 @@ func syncAll(files vfs.FS, dir string) error {
 			paths = append(paths, files.PathJoin(dir, folder, name))
 		}
 	}
+	// There are hundreds of segments, and syncs that wait together share one flush of the disk.
+	const atOnce = 64
+	var syncs errgroup.Group
+	syncs.SetLimit(atOnce)
 	for _, path := range paths {
-		file, err := files.Open(path)
-		if err == nil {
-			err = errors.Join(file.Sync(), file.Close())
-		}
-		// A read-only file system has nothing to sync, and the folder above may be closed to us.
-		if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.EROFS) && !errors.Is(err, syscall.EINVAL) {
-			return err
-		}
+		syncs.Go(func() error { return syncIfPossible(files, path) })
 	}
-	return nil
+	return syncs.Wait()
+}
+
+func syncIfPossible(files vfs.FS, path string) error {
+	file, err := files.Open(path)
+	if err == nil {
+		err = errors.Join(file.Sync(), file.Close())
+	}
+	// A read-only file system has nothing to sync, and the folder above may be closed to us.
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.EINVAL) {
+		return nil
+	}
+	return err
 }
