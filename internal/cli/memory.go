@@ -21,6 +21,8 @@ type memoryFlags struct {
 	ReserveMemory *uint32 `placeholder:"MIB" help:"Take so much memory at the start and keep it, so that a sudden load finds it ready. 0 lets it grow with the load (default: by the cores, up to a third of what is available; 0 on the loopback, or with GOGC)."`
 	// short says that the host had too little available for that.
 	short bool
+	// take is nil without a reserve.
+	take func() <-chan struct{}
 }
 
 // usualReserve returns the most that a node takes unasked. One that only its own host can reach is probably one of a trial's many.
@@ -31,18 +33,24 @@ func usualReserve(perCore uint64, cores int, exposed bool) uint64 {
 	return perCore * uint64(min(cores, mostCoresReserved))
 }
 
-// manageHeap must come before the ledger is loaded. Without a reserve, a small heap may gather so many percent of garbage.
+// manageHeap must come before the ledger is loaded, and takeReserve after it. Without a reserve, a small heap may gather so many percent of garbage.
 func (f *memoryFlags) manageHeap(ctx context.Context, perCore uint64, exposed bool, percent int) error {
 	size, err := f.reserveWithin(usualReserve(perCore, runtime.GOMAXPROCS(0), exposed), heap.Total(), heap.Available)
 	if err != nil {
 		return err
 	}
 	if size > 0 {
-		heap.Reserve(ctx, size)
+		f.take = heap.ReserveLater(ctx, size)
 	} else {
 		go heap.LimitGarbage(ctx, percent)
 	}
 	return nil
+}
+
+func (f *memoryFlags) takeReserve() {
+	if f.take != nil {
+		f.take()
+	}
 }
 
 // reserveWithin returns how many bytes to reserve. More than the host has is a mistake. More than it has free just now is not, and the reserve is only for speed.

@@ -70,7 +70,7 @@ func (f *nodeFlags) run(ctx context.Context, retain time.Duration, node func(con
 func (f *nodeFlags) runOn(ctx context.Context, load func(dir string) (*genesis.Genesis, error), retain time.Duration, node func(context.Context, daemon.Settings) error) (err error) {
 	log, queue := openLog(os.Stderr, f.LogFormat, f.LogLevel)
 	defer queue.Flush()
-	s := daemon.Settings{Data: f.Data, Retain: retain, RelayTo: f.RelayTo, Limits: f.Limits, Log: log}
+	s := daemon.Settings{Data: f.Data, Retain: retain, RelayTo: f.RelayTo, Limits: f.Limits, Log: log, Loaded: f.takeReserve}
 	files := &reloadedFiles{log: log, settingUp: isUnused(f.Data)}
 	s.Collectors = append(s.Collectors, queue.Collector(), files.collector())
 	if err := errors.Join(f.Limits.Check(), checkAddresses("--metrics-listen", f.MetricsListen), checkAddresses("--debug-listen", f.DebugListen)); err != nil {

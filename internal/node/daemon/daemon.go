@@ -47,6 +47,8 @@ type Settings struct {
 	Bucket bucket.Bucket
 	// Refill, if not nil, is called before the folder is opened, and may fill one that is empty.
 	Refill func() error
+	// Loaded, if not nil, is called once the ledger has been.
+	Loaded func()
 	// Listener serves the API and the relay stream. The node closes it.
 	Listener net.Listener
 	// MetricsListener, if not nil, serves the metrics, and Listener then does not.
@@ -126,6 +128,9 @@ func Open(s Settings, options replica.Options, load func(*Daemon) error) (*Daemo
 	}
 	if err := d.Replica.Snapshots.UnusableIncrements(); err != nil {
 		s.Log.Warn("this start has executed more payments again than usual; check the disk", "cause", err)
+	}
+	if s.Loaded != nil {
+		s.Loaded()
 	}
 	d.watch(d.Replica.Chain)
 	return d, nil

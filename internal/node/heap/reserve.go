@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync/atomic"
 	"time"
 
 	"kestrel/internal/state/hugepages"
@@ -28,17 +29,26 @@ const (
 // A heap that grows with the load takes its page faults while shoppers wait, and in a virtual machine
 // each can cost 16 µs. So Reserve takes them beforehand, in the background, and then closes the channel: journal/the-slowest-percent.md.
 func Reserve(ctx context.Context, size uint64) (taken <-chan struct{}) {
+	return ReserveLater(ctx, size)()
+}
+
+// ReserveLater is Reserve, but leaves the page faults until the function is called. Beside them a ledger takes twice as long to load.
+func ReserveLater(ctx context.Context, size uint64) (take func() (taken <-chan struct{})) {
 	// Go's own pacing would give the memory back after two idle minutes, and makes busy goroutines help with the marking.
 	percent, limit := debug.SetGCPercent(-1), debug.SetMemoryLimit(-1)
 	size = min(size, uint64(limit)/4*3)
 	layOut(size)
 	filling, filled := context.WithCancel(ctx)
+	var mayFill atomic.Bool
 	go func() {
 		defer debug.SetGCPercent(percent)
 		defer debug.SetMemoryLimit(limit)
-		keep(ctx, size, uint64(limit), filled)
+		keep(ctx, size, uint64(limit), mayFill.Load, filled)
 	}()
-	return filling.Done()
+	return func() <-chan struct{} {
+		mayFill.Store(true)
+		return filling.Done()
+	}
 }
 
 // layOut gives the heap its addresses, and asks for huge pages there. It touches none, so it is quick.
@@ -53,7 +63,7 @@ func layOut(size uint64) {
 }
 
 // keep collects whenever the heap is full. It fills the heap the first time itself.
-func keep(ctx context.Context, size, limit uint64, whenFilled func()) {
+func keep(ctx context.Context, size, limit uint64, mayFill func() bool, whenFilled func()) {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
 	for filled, backstop := false, uint64(0); ctx.Err() == nil; {
 		metrics.Read(samples)
@@ -70,7 +80,7 @@ func keep(ctx context.Context, size, limit uint64, whenFilled func()) {
 			filled = true
 			runtime.GC()
 			whenFilled()
-		case !filled:
+		case !filled && mayFill():
 			touch(make([]byte, pieceSize))
 			continue
 		}

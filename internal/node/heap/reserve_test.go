@@ -71,3 +71,17 @@ func TestASmallReserveTakesNoMoreThanItsSize(t *testing.T) {
 		}
 	})
 }
+
+func TestAReserveThatIsLeftForLaterIsNotTouchedUntilThen(t *testing.T) {
+	const size, allocated = 128 * MiB, "/gc/heap/allocs:bytes"
+	synctest.Test(t, func(t *testing.T) {
+		take := ReserveLater(t.Context(), size)
+		before := read(allocated)
+		if time.Sleep(time.Second); read(allocated)-before >= pieceSize {
+			t.Error("some was taken at once")
+		}
+		if <-take(); read(allocated)-before < size/2 {
+			t.Error("it was never taken")
+		}
+	})
+}
