@@ -25,7 +25,7 @@ func BenchmarkRestartingOnRetailHistory(b *testing.B) {
 	}{
 		{"checkpoints", replica.Options{}},
 		{"frequent", replica.Options{CheckpointEvery: 6, CheckpointPhase: 5}},
-		{"increments", replica.Options{IncrementEvery: 1 << 15}},
+		{"increments", replica.Options{IncrementEvery: 10_000}},
 		{"reader", replica.Options{LazyRoots: true}},
 	} {
 		b.Run(way.name, func(b *testing.B) {

@@ -89,7 +89,7 @@ func (osClock) Suspended() time.Duration { return suspend.Total() }
 
 // checkpointEvery is the number of blocks between checkpoints, and incrementEvery that of payments between their increments.
 // A restart replays at most so many, and those of the last second or so: journal/increments.md.
-const checkpointEvery, incrementEvery = 60, 1 << 15
+const checkpointEvery, incrementEvery = 60, 10_000
 
 // A node is a running validator.
 type node struct {
