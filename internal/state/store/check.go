@@ -16,8 +16,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/batchrepr"
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sync/errgroup"
 	"github.com/cockroachdb/pebble/v2/wal"
+	"golang.org/x/sync/errgroup"
 
 	"kestrel/chain"
 )
