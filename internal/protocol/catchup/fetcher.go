@@ -112,6 +112,8 @@ type Fetcher struct {
 
 	// answers wait their turn. A whole window in one step would keep us silent until our peers took us for dead.
 	answers []*History
+	// busyUntil is a little after we last took answers more slowly than they came.
+	busyUntil time.Duration
 	// early holds answers that have overtaken one before them. Their source may have filled its window, and would then not repeat them.
 	early []*History
 	// complainAt is when we may next log that we refused a snapshot.
@@ -222,7 +224,7 @@ func (f *Fetcher) forgiveCut(now time.Duration) {
 
 // watchSource stays with a source while it serves us well: each new one begins with a cold connection.
 func (f *Fetcher) watchSource(now time.Duration) {
-	if f.peers.Queueing() { // Then a slow pace is not the source's fault, and another would use the same links.
+	if f.peers.Queueing() || now < f.busyUntil { // Then a slow pace is not the source's fault. Another would use the same links, or wait for the same loop.
 		f.beginSpell(now)
 	}
 	source, waited, spell := &f.peers.Peers[f.source], now-f.askedAt, now-f.since
@@ -346,6 +348,9 @@ func (f *Fetcher) heeds(now time.Duration, from chain.Validator) bool {
 // HearHistory queues an answer for TakeAnswer. It must have passed History.Check and History.DecodeReceipts.
 func (f *Fetcher) HearHistory(now time.Duration, from chain.Validator, h *History) {
 	if f.heeds(now, from) && len(f.answers) <= WindowAnswers {
+		if len(f.answers) > 0 || f.peers.Limps {
+			f.busyUntil = now + AnswerTimeout
+		}
 		f.answers = append(f.answers, h)
 	}
 }

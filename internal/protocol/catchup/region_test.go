@@ -132,3 +132,23 @@ func TestAValidatorAsksAtOnceWhenItsCutEnds(t *testing.T) {
 	}
 	f.expectRequest(0, 1, 101)
 }
+
+func TestASourceIsKeptWhileItsAnswersWaitForUs(t *testing.T) {
+	f := newFetching(t, 1000)
+	f.expectRequest(20*time.Second, 1, 101)
+	f.answer(1, 101, 101)
+	for next := uint64(102); next < 200; next++ { // We take only the chain's pace.
+		f.answer(1, next, next)
+		f.expectRequest(chain.PartialInterval, 1, next)
+	}
+}
+
+func TestNeighboursThatHaveAllFailedUsAreNotWaitedFor(t *testing.T) {
+	f := behindWithNeighbours(t, 9)
+	for v := chain.Validator(1); v <= 2; v++ {
+		f.HearStatus(v, 300)
+		f.expectRequest(time.Millisecond, v, 101)
+		f.HearHistory(f.now, v, new(History))
+	}
+	f.expectRequest(drySpell, 5, 101)
+}

@@ -21,6 +21,7 @@ const longestWait = 3 * time.Second
 // fetches across the distance, and the others take it from that one and from each other, as it arrives.
 // The one is whoever has the most, or of those the first. The others wait for it only as long as it should need:
 // a few round trips, and longer the longer they have been behind, because then the link is probably thin.
+// Nobody waits for neighbours that have all failed it, since it would ask none of them.
 func (f *Fetcher) chooseSource(now time.Duration) (source chain.Validator, ok bool) {
 	locked := f.chain.Locked()
 	if source, ok = f.nearestSource(now); !ok {
@@ -28,8 +29,9 @@ func (f *Fetcher) chooseSource(now time.Duration) (source chain.Validator, ok bo
 	}
 	f.strandedAt = cmp.Or(f.strandedAt, now)
 	patient := now-f.strandedAt < drySpell+4*f.peers.Peers[source].RoundTrip()+min(f.strandedAt-f.levelAt, longestWait)
-	nearest := never
+	nearest, hope := never, false
 	for v := range f.neighbours(source) {
+		hope = hope || !f.failedLately(v, now)
 		switch theirs, distance := f.offers[v], f.peers.ServiceTime(v); {
 		case theirs > locked && !f.failedLately(v, now):
 			if distance < nearest {
@@ -39,7 +41,7 @@ func (f *Fetcher) chooseSource(now time.Duration) (source chain.Validator, ok bo
 			ok = false
 		}
 	}
-	return source, ok || nearest < never
+	return source, ok || !hope || nearest < never
 }
 
 // neighbours yields the peers that hear us, and are less than half as far away as the given one.
