@@ -83,7 +83,7 @@ func (c *checker) cost(job check) time.Duration {
 	switch {
 	case job.sub == nil:
 		return c.perSignature
-	case job.sub.LastSlot < c.p.view.Lapsed:
+	case !c.p.view.Needs(job.sub):
 		return 0
 	}
 	return c.perSignature * time.Duration(len(job.sub.Payments))

@@ -73,7 +73,7 @@ func (b *bodies) isAwaited(sub body) bool {
 }
 
 func (b *bodies) add(sub body) {
-	if sub.LastSlot < b.node.currentView().Lapsed {
+	if !b.node.currentView().Needs(sub.SubBlock) {
 		return // it would count towards the pace without being checked
 	}
 	if b.enqueue(sub.SubBlock) && !b.batcher.add(sub, sub.Signatures()) {
@@ -150,12 +150,13 @@ func latestMarks(partial *chain.Partial) *[chain.MaxValidators]chain.Mark {
 
 func (b *bodies) verify(batch *chain.Batch, arrived []body) {
 	// A healed link delivers seconds of sub-blocks that the chain has long since passed.
-	lapsed := b.node.currentView().Lapsed
+	view := b.node.currentView()
 	arrived = slices.DeleteFunc(arrived, func(sub body) bool {
-		if sub.LastSlot < lapsed {
+		needed := view.Needs(sub.SubBlock)
+		if !needed {
 			b.dequeue(sub.SubBlock, false)
 		}
-		return sub.LastSlot < lapsed
+		return !needed
 	})
 	subs := make([]*chain.SubBlock, len(arrived))
 	for i := range arrived {

@@ -41,10 +41,17 @@ func (n *node) register(registry *prometheus.Registry) {
 		func(v consensus.View) float64 { return n.clockError(v).Seconds() })
 	gauge("stalled_share", "The share of the last few seconds in which this process got no processor.",
 		func(v consensus.View) float64 { return float64(v.LostPercent) / 100 })
+	gauge("shedding", "1 while this validator's processors are too slow for the load, so that it follows by receipts and does not vote.",
+		func(v consensus.View) float64 {
+			if v.Sheds {
+				return 1
+			}
+			return 0
+		})
 	gauge("round", "The current round.",
 		func(v consensus.View) float64 { return float64(v.Term.Round()) })
-	gauge("backlog_seconds", "How long the waiting work will take at the validators that the chain depends on. Payments are limited from 0.15 on.",
-		func(v consensus.View) float64 { return v.Load.Backlog.Seconds() })
+	gauge("backlog_seconds", "How long the waiting work will take at the validators that the chain depends on, where payments are limited from 0.15 on. It is this one's own backlog, or how far it trails, if that is worse.",
+		func(v consensus.View) float64 { return max(v.Load.Backlog, v.Load.OwnBacklog, v.Load.Behind).Seconds() })
 	gauge("lateness_seconds", "How late sub-blocks arrive there, or here if that is worse. Payments are limited from 0.09 on.",
 		func(v consensus.View) float64 { return v.Load.Received.Lateness.Seconds() })
 	gauge("throughput", "Payments a second that those validators are getting through.",

@@ -176,7 +176,7 @@ func (f *Fetcher) Furthest() (seq uint64) {
 func (f *Fetcher) Step(now time.Duration) {
 	f.forgiveCut(now)
 	furthest := f.Furthest()
-	if furthest <= f.chain.Locked() {
+	if furthest <= f.chain.Locked() || f.follows() && furthest <= f.chain.Locked()+env.MaxUnlocked {
 		f.levelAt, f.strandedAt = now, 0
 	}
 	f.farBehind = furthest > f.chain.Head()+RaftReach
@@ -209,6 +209,9 @@ func (f *Fetcher) Step(now time.Duration) {
 	}
 }
 
+// follows reports whether history is how we keep up. Its feed then stays open, and brings no more than the chain's pace.
+func (f *Fetcher) follows() bool { return f.peers.Flow.FollowsReceipts() }
+
 // forgiveCut forgets the sources that failed us while we were cut off, once that is over. The majority may need us at once.
 func (f *Fetcher) forgiveCut(now time.Duration) {
 	if !f.peers.HasMajority() {
@@ -224,7 +227,7 @@ func (f *Fetcher) forgiveCut(now time.Duration) {
 
 // watchSource stays with a source while it serves us well: each new one begins with a cold connection.
 func (f *Fetcher) watchSource(now time.Duration) {
-	if f.peers.Queueing() || now < f.busyUntil { // Then a slow pace is not the source's fault. Another would use the same links, or wait for the same loop.
+	if f.peers.Queueing() || now < f.busyUntil || f.follows() && now == f.levelAt { // Then a slow pace is not the source's fault. Another would use the same links, or wait for the same loop.
 		f.beginSpell(now)
 	}
 	source, waited, spell := &f.peers.Peers[f.source], now-f.askedAt, now-f.since
@@ -243,7 +246,7 @@ func (f *Fetcher) watchSource(now time.Duration) {
 		f.overdue[f.source] = f.attempt
 		f.idleSpells++
 		f.turnToNeighbours(now)
-	case (f.unlinked[f.source] && len(f.answers) == 0 || source.Deaf && f.chain.Locked() == f.from) && f.hasHearingSource():
+	case (f.isUnfit(f.source) && len(f.answers) == 0 || source.Deaf && f.chain.Locked() == f.from) && f.hasHearingSource():
 		f.giveUpSource(now)
 	case !f.loading && (stuck || spell > 2*timeout) && gained < leastPace*spell:
 		f.turnToNeighbours(now)
@@ -411,7 +414,7 @@ func (f *Fetcher) recallEarly() {
 func (f *Fetcher) takeHistory(now time.Duration, certificate *chain.Certificate) {
 	run, head := f.uncertified, f.chain.Head()
 	f.strandedAt = now
-	more := (certificate.Seq > head || f.farBehind) && max(f.offers[f.source], f.goal) > certificate.Seq
+	more := f.follows() || (certificate.Seq > head || f.farBehind) && max(f.offers[f.source], f.goal) > certificate.Seq
 	if f.uncertified = nil; more {
 		f.ask(now, Request{Seq: certificate.Seq + 1, Onward: true})
 	} else {

@@ -175,7 +175,7 @@ func (s *Server) serve(now time.Duration, to chain.Validator) {
 	case want == nil && f.snapshot != nil:
 		asker.ChargeFor(now, s.sendNextChunk(now, to))
 	case want == nil:
-		if answer := s.nextAnswer(now, f, f.next); answer != nil {
+		if answer := s.nextAnswer(now, to, f.next); answer != nil {
 			asker.Charge(now, s.send(to, answer))
 		}
 	case want.Snapshot.Offset == 0 && s.turnsAway(now, f, want.Seq):
@@ -214,7 +214,7 @@ func (s *Server) sendFirst(now time.Duration, to chain.Validator, want *Request)
 	unproven := want.Locked > 0 && proof == nil
 	if f := &s.feeds[to]; !ok || unproven || !s.replica.Snapshots.BeatsHistory(offer, want.Seq-1, snapshotGap) {
 		f.brief = s.peers.Flow.PeerBacksOff(to)
-		if answer := s.nextAnswer(now, f, want.Seq); answer != nil {
+		if answer := s.nextAnswer(now, to, want.Seq); answer != nil {
 			return len(s.send(to, answer))
 		}
 	}
@@ -229,8 +229,9 @@ func (s *Server) sendFirst(now time.Duration, to chain.Validator, want *Request)
 }
 
 // nextAnswer moves a feed on from a seq. If we lack that, it closes the feed and returns nil.
-func (s *Server) nextAnswer(now time.Duration, f *feed, from uint64) *StoredHistory {
-	f.brief = f.brief || f.crowded || s.replica.PaymentsBetween(from, s.locked()) >= s.briefFrom
+func (s *Server) nextAnswer(now time.Duration, to chain.Validator, from uint64) *StoredHistory {
+	f := &s.feeds[to]
+	f.brief = f.brief || f.crowded || s.peers.Flow.PeerSheds(to) || s.replica.PaymentsBetween(from, s.locked()) >= s.briefFrom
 	answer, size := s.next(from, f.window, f.brief), 0
 	if f.next = 0; len(answer.Wholes) == 0 {
 		return nil

@@ -28,7 +28,7 @@ func (f *Fetcher) chooseSource(now time.Duration) (source chain.Validator, ok bo
 		return 0, false
 	}
 	f.strandedAt = cmp.Or(f.strandedAt, now)
-	patient := now-f.strandedAt < drySpell+4*f.peers.Peers[source].RoundTrip()+min(f.strandedAt-f.levelAt, longestWait)
+	patient := !f.follows() && now-f.strandedAt < drySpell+4*f.peers.Peers[source].RoundTrip()+min(f.strandedAt-f.levelAt, longestWait)
 	nearest, hope := never, false
 	for v := range f.neighbours(source) {
 		hope = hope || !f.failedLately(v, now)
@@ -48,7 +48,7 @@ func (f *Fetcher) chooseSource(now time.Duration) (source chain.Validator, ok bo
 func (f *Fetcher) neighbours(far chain.Validator) iter.Seq2[chain.Validator, *health.Peer] {
 	return func(yield func(chain.Validator, *health.Peer) bool) {
 		for v, p := range f.peers.Living() {
-			if !p.Deaf && !f.unlinked[v] && 2*p.Distance()+neighbourMargin < f.peers.Peers[far].Distance() && !yield(v, p) {
+			if !p.Deaf && !f.isUnfit(v) && 2*p.Distance()+neighbourMargin < f.peers.Peers[far].Distance() && !yield(v, p) {
 				return
 			}
 		}
@@ -74,6 +74,9 @@ func (f *Fetcher) turnToNeighbours(now time.Duration) {
 	f.giveUpSource(now)
 }
 
+// isUnfit reports whether a peer is a source only if no other can be: it has no connection for history, or no time.
+func (f *Fetcher) isUnfit(v chain.Validator) bool { return f.unlinked[v] || f.peers.Flow.PeerSheds(v) }
+
 func (f *Fetcher) failedLately(v chain.Validator, now time.Duration) bool {
 	failedAt, failed := f.failedAt[v]
 	return failed && (now-failedAt < 2*AnswerTimeout || failedAt > f.levelAt)
@@ -95,7 +98,7 @@ func (f *Fetcher) nearestSource(now time.Duration) (source chain.Validator, ok b
 		if f.failedLately(v, now) {
 			distance = health.Unreachable - since
 		}
-		if f.unlinked[v] {
+		if f.isUnfit(v) {
 			distance = health.Unreachable
 		}
 		if f.offers[v] > f.chain.Locked() && distance < nearest && (!failed || since > retryInterval) {
@@ -105,10 +108,10 @@ func (f *Fetcher) nearestSource(now time.Duration) (source chain.Validator, ok b
 	return source, ok
 }
 
-// hasHearingSource reports whether any peer that is ahead hears us, and is linked. If none does, the fault is with our own link.
+// hasHearingSource reports whether any peer that is ahead hears us, and is fit. If none does, the fault is with our own link.
 func (f *Fetcher) hasHearingSource() bool {
 	for v, p := range f.peers.Living() {
-		if !p.Deaf && !f.unlinked[v] && f.offers[v] > f.chain.Locked() {
+		if !p.Deaf && !f.isUnfit(v) && f.offers[v] > f.chain.Locked() {
 			return true
 		}
 	}

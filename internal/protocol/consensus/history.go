@@ -155,7 +155,7 @@ func (t fetchTarget) Restore(proof *chain.Ancestor) error { return t.core.log.Re
 
 func (t fetchTarget) RaftTimeout() time.Duration {
 	switch {
-	case !t.core.election.Rejoined() || !t.core.log.HasBase() || t.core.health.Flow.BacksOff():
+	case !t.core.election.Rejoined() || !t.core.log.HasBase() || t.core.health.Flow.BacksOff() || t.core.health.Flow.FollowsReceipts():
 		return 0
 	case t.core.election.AwaitsBodies():
 		return env.Never

@@ -32,6 +32,8 @@ type View struct {
 	DiskStuck bool
 	// BacksOff says that it does without sub-blocks, because its link is too thin for them.
 	BacksOff bool
+	// Sheds says that it does so because its processors are too slow.
+	Sheds bool
 	// Slow says that its process stalls clearly more than most validators', or that it falls behind the chain, so that wallets and read nodes had better use another.
 	Slow bool
 	// LostPercent is as in health.Heartbeat.
@@ -85,6 +87,9 @@ type View struct {
 	Counts env.Counts
 }
 
+// Needs reports whether a sub-block is worth its check.
+func (v *View) Needs(sub *chain.SubBlock) bool { return sub.LastSlot >= v.Lapsed && !v.Sheds }
+
 // View returns the core's present view.
 func (c *Core) View() View {
 	proposer, known := c.election.Proposer()
@@ -104,6 +109,7 @@ func (c *Core) View() View {
 	view.RenewsMarker = c.election.Rejoined()
 	fallsBehind := c.readIndex.aheadAt != 0 && c.health.ExecutesSlowly() // Near the chain's capacity all execute slowly.
 	view.BacksOff, view.Slow, view.LostPercent = c.health.Flow.BacksOff(), c.health.LimpsMoreThanMost || c.readIndex.trails(c.log) || fallsBehind, c.health.LostPercent()
+	view.Sheds, view.Slow = c.health.Flow.Sheds(), view.Slow || c.health.Flow.FollowsReceipts()
 	view.Load, view.Queue = c.health.Figures()
 	view.Awaited, _, _ = c.follower.Next()
 	view.AwaitsRoot = view.Awaited != nil && view.Awaited.StateBlock > c.log.Head().StateBlock && !c.Replica.RootReady(view.Awaited.StateBlock)

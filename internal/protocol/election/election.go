@@ -133,7 +133,7 @@ func (e *Election) stalled() bool {
 	_, _, unsynced := e.log.Unsynced()
 	grace := progressTimeout*time.Duration(e.failures) + e.detector.OwnDiskSlack(e.Now, unsynced) + e.detector.DistanceSlack()
 	// Its later appends are no progress. If only we lack its sub-blocks, no majority agrees with us.
-	if since, starved := e.follower.Starved(); starved && e.Now-since-grace > e.Timeout() {
+	if since, starved := e.follower.Starved(); starved && !e.detector.Sheds && e.Now-since-grace > e.Timeout() {
 		return true
 	}
 	waited := e.Now - e.progressAt - grace

@@ -97,11 +97,12 @@ func (b *backoff) pause(now time.Duration) {
 	b.steps, b.pausedAt, b.trialAt = backoffSteps, now, now+shortestPause
 }
 
-// FlowControl runs our own backoff on a Monitor's measurements, and says what the peers' backoffs ask of us.
+// FlowControl runs our own backoff and shedder on a Monitor's measurements, and says what the peers' ask of us.
 type FlowControl struct {
 	env     *env.Env
 	monitor *Monitor
 	backoff backoff
+	shedder shedder
 }
 
 // review is called after each measurement.
@@ -115,6 +116,7 @@ func (f *FlowControl) review(w *Work) {
 	}
 	f.monitor.StandsAside = f.BacksOff()
 	f.monitor.own.Backoff, f.env.News = f.backoff.steps, f.env.News || f.backoff.steps > before
+	f.reviewWork(w)
 }
 
 // readLink goes by every peer's last word, and not by the live ones: behind a full link those are mostly our neighbours.
@@ -128,7 +130,7 @@ func (f *FlowControl) readLink(w *Work) linkReading {
 	}
 	most := max(len(locks)/2, len(locks)*3/4-1)
 	// What has waited for our own processors is late too.
-	queued := m.own.Lateness > BusyLink && m.Queueing() && f.env.Now-m.stalledAt > sampleLife && w.Unchecked < idleDelay
+	queued := m.own.Lateness > BusyLink && m.Queueing() && f.env.Now-m.stalledAt > sampleLife && w.Unchecked < idleDelay && !(m.Sheds && m.Limps)
 	return linkReading{
 		allFull: m.Saturated() && m.LinksBusy() || f.tooManyBackOff(), queue: max(m.queue, m.load.RoundTripRise),
 		late: queued && sortedAt(lateness, most) <= calmLink, headAge: w.HeadAge, locked: sortedAt(locks, most),
@@ -148,7 +150,7 @@ func (f *FlowControl) PeerBacksOff(v chain.Validator) bool { return f.stepsOf(v)
 
 // Wants reports whether to send a peer the sub-block with this number, given our lock.
 func (f *FlowControl) Wants(v chain.Validator, number, locked uint64) bool {
-	return !f.monitor.away(v, locked) && uint8((number+uint64(f.env.Self))%backoffSteps) >= f.stepsOf(v)
+	return !f.monitor.away(v, locked) && !f.PeerSheds(v) && uint8((number+uint64(f.env.Self))%backoffSteps) >= f.stepsOf(v)
 }
 
 // AcrossThinLink reports whether either we or a peer do without all sub-blocks, but not both. The way between us should then carry as little as it can.

@@ -71,8 +71,8 @@ type Detector struct {
 
 	// Alive counts the live validators, ourselves included. It and the fields below are as of the last review.
 	Alive int
-	// StandsAside is as in Peer, for ourselves.
-	StandsAside bool
+	// StandsAside is as in Peer, for ourselves, and Sheds as in Report.
+	StandsAside, Sheds bool
 	// Limps is too. LimpsMoreThanMost holds for fewer than half of the validators, so the others can take their clients.
 	Limps, LimpsMoreThanMost bool
 	// Slow says that most validators take clearly less than our reach, which is as in Heartbeat, or that we are backlogged.
@@ -200,7 +200,7 @@ func (d *Detector) ReviewDue(now time.Duration) bool {
 
 // Review decides who is live, and sums up what they say.
 func (d *Detector) Review(now time.Duration) {
-	if !d.StandsAside { // A full link's delay is as level as a longer route's, and one that has backed off must not forget it.
+	if !d.StandsAside || d.Sheds { // A full link's delay is as level as a longer route's, and one that has backed off must not forget it.
 		d.reviewRoutes(now)
 	}
 	var columns [4][chain.MaxValidators]time.Duration

@@ -66,7 +66,7 @@ func (m *Monitor) busyRate() float64 {
 }
 
 // Idle reports whether processors, disks and links all have time for work that can wait.
-func (m *Monitor) Idle() bool { return m.load.HasTimeToSpare() }
+func (m *Monitor) Idle() bool { return m.load.HasTimeToSpare() && !m.Flow.FollowsReceipts() }
 
 // SendingRates returns how many payments a second our lane sends, with those that it is about to, and how many the others do.
 // Admission's rate is 20 to 40 ms old. By then a burst has left, with a quiet lane's copy for everyone. So a burst counts at once.
@@ -138,7 +138,7 @@ func (m *Monitor) isBacklogged() bool {
 
 // Absent reports whether a peer does not get all of our sub-blocks, and will need history instead.
 func (m *Monitor) Absent(v chain.Validator, locked uint64) bool {
-	return m.away(v, locked) || m.Flow.PeerBacksOff(v)
+	return m.away(v, locked) || m.Flow.PeerBacksOff(v) || m.Flow.PeerSheds(v)
 }
 
 // away reports whether it is too long silent, or too far behind our lock, to have any use for them.
@@ -217,7 +217,12 @@ func (m *Monitor) ServiceTime(v chain.Validator) time.Duration {
 
 // QueueingTo reports whether there is a queue on our way to a peer.
 func (m *Monitor) QueueingTo(v chain.Validator) bool {
-	return max(m.sendQueue, m.Peers[v].sendQueue, m.flows.peers[v].Lateness/2) > congestedQueue
+	return m.sendQueue > congestedQueue || !m.readsLate(v) && max(m.Peers[v].sendQueue, m.flows.peers[v].Lateness/2) > congestedQueue
+}
+
+// readsLate reports whether messages wait for a peer's processors, which looks like a queue on the way there.
+func (m *Monitor) readsLate(v chain.Validator) bool {
+	return (m.Peers[v].Limps || m.Flow.PeerSheds(v)) && !m.Flow.PeerBacksOff(v)
 }
 
 // QueueingFrom reports whether any heartbeat of about the last second has met a queue on its way from a peer. One burst is enough.
@@ -228,7 +233,7 @@ func (m *Monitor) QueueingFrom(v chain.Validator) bool {
 // HasStandingQueue reports whether every recent round trip to a peer has met a queue. Unlike a burst, that means a full link.
 func (m *Monitor) HasStandingQueue(v chain.Validator) bool {
 	p := &m.Peers[v]
-	return p.Measured() && p.RoundTrip()-p.Distance() > standingQueue
+	return p.Measured() && !m.readsLate(v) && p.RoundTrip()-p.Distance() > standingQueue
 }
 
 // keepsUp reports whether a peer has just been heard, and its work, its links and our lane at that peer are no later than they are elsewhere.
@@ -241,7 +246,7 @@ func (m *Monitor) keepsUp(v chain.Validator) bool {
 // Its heartbeats show a new delay a few hundred milliseconds before its reports do.
 func (m *Monitor) hasGoodLinks(v chain.Validator) bool {
 	p, said := &m.Peers[v], &m.flows.peers[v]
-	return !p.Deaf && said.Backoff == 0 && p.queue <= m.queue+slowMargin && max(said.LaneDelay, said.Lateness) <= m.load.SharedLateness+slowMargin
+	return !p.Deaf && !p.StandsAside && p.queue <= m.queue+slowMargin && max(said.LaneDelay, said.Lateness) <= m.load.SharedLateness+slowMargin
 }
 
 // ReceivesLate reports whether messages take clearly longer to reach us than to reach most validators.

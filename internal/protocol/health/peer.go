@@ -20,7 +20,7 @@ type Peer struct {
 	HeardAt time.Duration
 	// Deaf says that it had not heard us for SilenceLimit when it last spoke. It stays Live until EchoLimit, but is a poor one to ask for anything.
 	Deaf bool
-	// StandsAside is its own word that it will not propose, because it backs off.
+	// StandsAside is its own word that it will not propose, because it backs off or sheds.
 	StandsAside bool
 	// Limps says that its process stalls clearly more than the best quarter's, by its own word or by how late it reads our heartbeats.
 	Limps bool

@@ -54,7 +54,7 @@ func (m *Monitor) Hear(from chain.Validator, s *Status, ack *Ack, progress Progr
 	if p.Progress = progress; silence > SilenceLimit && silence < arrived {
 		p.absentAt, p.awaitsEcho, m.echoesOwed = arrived, true, true
 	}
-	m.Peers[from].StandsAside = s.Load.Backoff > 0
+	m.Peers[from].StandsAside = s.Load.Backoff > 0 || s.Load.Sheds
 	if ack.Lateness > BusyLink/2 {
 		p.queuedUntil = arrived + busyMemory
 	}

@@ -89,7 +89,7 @@ func (m *Mempool) WakeRepair() { m.exchange.repairAt = 0 }
 // furthest is the latest lock that a peer could send us as history, and fetching says that one is sending some.
 func (m *Mempool) Repair(furthest uint64, fetching bool) (wake time.Duration) {
 	x, head := m.exchange, m.log.Head()
-	if m.health.Flow.BacksOff() {
+	if m.health.Flow.BacksOff() || m.health.Flow.FollowsReceipts() {
 		return env.Never
 	}
 	if m.Now < x.repairAt {
