@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	// A peer that is more than snapshotGap partial blocks behind our snapshot is sent that instead, if it is shorter.
-	snapshotGap = 600
+	// A peer is sent our snapshot in place of history, if that is shorter and saves it snapshotPayments or over snapshotGap partial blocks.
+	// Less is executed in a few seconds, and leaves no gap that would have to be filled.
+	snapshotPayments, snapshotGap = 2_000_000, 600
 	// One answer holds at most MaxRun partial blocks, and stops soon after ChunkSize bytes.
 	MaxRun    = 64
 	ChunkSize = 1 << 20
@@ -41,6 +42,8 @@ type Server struct {
 	send      Send
 	feeds     []feed
 	briefFrom uint64
+	// snapshotFrom is snapshotPayments.
+	snapshotFrom uint64
 }
 
 // NewServer returns a server of what the replica and its store hold. It only reads them.
@@ -49,7 +52,7 @@ func NewServer(r *replica.Writer, s *store.Store, peers *health.Monitor, send Se
 	return &Server{
 		Source: &Source{replica: r.Reader, store: s, Last: func() uint64 { return r.Locked().Header.Seq }},
 		Beside: func(call func()) { call() }, replica: r, peers: peers, send: send,
-		feeds: make([]feed, len(peers.Peers)), briefFrom: cmp.Or(briefFrom, DefaultBriefFrom),
+		feeds: make([]feed, len(peers.Peers)), briefFrom: cmp.Or(briefFrom, DefaultBriefFrom), snapshotFrom: snapshotPayments,
 	}
 }
 
@@ -212,7 +215,7 @@ func (s *Server) sendFirst(now time.Duration, to chain.Validator, want *Request)
 		proof, _ = s.replica.Ancestry().Prove(want.Locked, offer.Seq)
 	}
 	unproven := want.Locked > 0 && proof == nil
-	if f := &s.feeds[to]; !ok || unproven || !s.replica.Snapshots.BeatsHistory(offer, want.Seq-1, snapshotGap) {
+	if f := &s.feeds[to]; !ok || unproven || !s.replica.Snapshots.BeatsHistory(offer, want.Seq-1, s.leastGain(want.Seq, offer.Seq)) {
 		f.brief = s.peers.Flow.PeerBacksOff(to)
 		if answer := s.nextAnswer(now, to, want.Seq); answer != nil {
 			return len(s.send(to, answer))
@@ -226,6 +229,14 @@ func (s *Server) sendFirst(now time.Duration, to chain.Validator, want *Request)
 	}
 	s.feeds[to].snapshot = &snapshotFeed{SnapshotOffer: offer, locked: want.Locked, proof: proof}
 	return s.sendNextChunk(now, to)
+}
+
+// leastGain returns how many partial blocks a snapshot must save, given those that it would.
+func (s *Server) leastGain(first, last uint64) uint64 {
+	if s.replica.PaymentsBetween(first, last) >= s.snapshotFrom {
+		return 0
+	}
+	return snapshotGap
 }
 
 // nextAnswer moves a feed on from a seq. If we lack that, it closes the feed and returns nil.

@@ -131,3 +131,22 @@ func TestASourceIsToldToGoBackToAChunkThatWasLost(t *testing.T) {
 		t.Errorf("it took %d round trips, and the sources sent %v", trips, l.served)
 	}
 }
+
+func TestASnapshotIsSentForManyPaymentsInFewPartialBlocks(t *testing.T) {
+	network := chaintest.NewNetwork(6, 2, 3_600_000_000)
+	sealer, source := network.NewNode(replica.Options{}), network.NewNode(replica.Options{CheckpointEvery: 8})
+	for range 12 {
+		sealer.LockAt(sealer.Seal(true, nil, network.Signed(network.Openings(0, 100)...)...).Seq)
+		source.FollowSealed(sealer)
+	}
+	for from, wanted := range map[uint64]bool{400: true, 1000: false} {
+		s := newStage(t)
+		server := NewServer(source.Writer, source.Store, s.monitor, s.send, 0)
+		server.snapshotFrom = from
+		server.Hear(s.now, 1, &Request{Seq: 1}, true)
+		server.Step(s.now)
+		if chunk, sent := s.sent[0].message.(*SnapshotChunk); (sent && len(chunk.Data) > 1) != wanted {
+			t.Errorf("with 800 payments to save, of at least %d, it sent a %T", from, s.sent[0].message)
+		}
+	}
+}
