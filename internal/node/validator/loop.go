@@ -82,7 +82,7 @@ func (n *node) publish() {
 	n.bodies.follow(view)
 	n.sealing.followLoop()
 	n.progress.follow(view)
-	n.chores.Hurry(view.AwaitsRoot)
+	n.chores.Hurry(view.AwaitsRoot || view.Fetching)
 }
 
 // traceStep notes the partial blocks that a turn of the loop has added.

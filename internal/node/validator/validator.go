@@ -124,6 +124,7 @@ type node struct {
 	recalled recollection
 	marker   markerKeeper
 
+	answers     answers
 	bodies      *bodies
 	chores      *chores.Worker
 	speculation *speculation
@@ -264,6 +265,7 @@ func (n *node) serve(stop context.Context) error {
 	err := group.Wait()
 	if n.mesh != nil {
 		n.mesh.Close()
+		n.answers.wait()
 	}
 	return err
 }
@@ -357,17 +359,27 @@ func (n *node) receive(from chain.Validator, data []byte) {
 		return
 	}
 	arrived := n.steady()
+	if len(data) > 0 && data[0] == wire.KindHistory {
+		n.answers.add(from, func() func() { return n.decode(from, data, arrived) }, n.post)
+	} else if call := n.decode(from, data, arrived); call != nil {
+		n.post(call)
+	}
+}
+
+// decode checks a message for the core, and returns the call that hands it over. It queues a sub-block for its check instead, and returns nil.
+func (n *node) decode(from chain.Validator, data []byte, arrived time.Duration) (call func()) {
 	message, sub, err := consensus.DecodeAndRelay(n.replica.Network(), n.self, from, data, n)
 	if err == nil {
 		consensus.Prepare(n.replica, message)
 	}
 	switch {
 	case err != nil:
-		n.post(func() { n.core.Reject(from, err) })
+		return func() { n.core.Reject(from, err) }
 	case sub != nil:
 		n.bodies.add(body{sub, from, message, arrived})
+		return nil
 	default:
-		n.post(func() { n.core.Receive(from, message, arrived) })
+		return func() { n.core.Receive(from, message, arrived) }
 	}
 }
 

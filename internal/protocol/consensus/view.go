@@ -63,6 +63,8 @@ type View struct {
 	Awaited *chain.Partial
 	// AwaitsRoot says that it signs a state root which we have yet to compute.
 	AwaitsRoot bool
+	// Fetching says that it takes history, whose execution slows down with each block that waits to be merged.
+	Fetching bool
 	// Idle says that the chain has time to spare for work that can wait.
 	Idle bool
 	// Load is as MeasureLoad last found it. It and Queue are only for the log and the metrics.
@@ -110,6 +112,7 @@ func (c *Core) View() View {
 	fallsBehind := c.readIndex.aheadAt != 0 && c.health.ExecutesSlowly() // Near the chain's capacity all execute slowly.
 	view.BacksOff, view.Slow, view.LostPercent = c.health.Flow.BacksOff(), c.health.LimpsMoreThanMost || c.readIndex.trails(c.log) || fallsBehind, c.health.LostPercent()
 	view.Sheds, view.Slow = c.health.Flow.Sheds(), view.Slow || c.health.Flow.FollowsReceipts()
+	view.Fetching = c.fetcher.Busy()
 	view.Load, view.Queue = c.health.Figures()
 	view.Awaited, _, _ = c.follower.Next()
 	view.AwaitsRoot = view.Awaited != nil && view.Awaited.StateBlock > c.log.Head().StateBlock && !c.Replica.RootReady(view.Awaited.StateBlock)
