@@ -217,12 +217,7 @@ func (m *Monitor) ServiceTime(v chain.Validator) time.Duration {
 
 // QueueingTo reports whether there is a queue on our way to a peer.
 func (m *Monitor) QueueingTo(v chain.Validator) bool {
-	return m.sendQueue > congestedQueue || !m.readsLate(v) && max(m.Peers[v].sendQueue, m.flows.peers[v].Lateness/2) > congestedQueue
-}
-
-// readsLate reports whether messages wait for a peer's processors, which looks like a queue on the way there.
-func (m *Monitor) readsLate(v chain.Validator) bool {
-	return (m.Peers[v].Limps || m.Flow.PeerSheds(v)) && !m.Flow.PeerBacksOff(v)
+	return m.sendQueue > congestedQueue || !m.Flow.readsLate(v) && max(m.Peers[v].sendQueue, m.flows.peers[v].Lateness/2) > congestedQueue
 }
 
 // QueueingFrom reports whether any heartbeat of about the last second has met a queue on its way from a peer. One burst is enough.
@@ -233,7 +228,7 @@ func (m *Monitor) QueueingFrom(v chain.Validator) bool {
 // HasStandingQueue reports whether every recent round trip to a peer has met a queue. Unlike a burst, that means a full link.
 func (m *Monitor) HasStandingQueue(v chain.Validator) bool {
 	p := &m.Peers[v]
-	return p.Measured() && !m.readsLate(v) && p.RoundTrip()-p.Distance() > standingQueue
+	return p.Measured() && !m.Flow.readsLate(v) && p.RoundTrip()-p.Distance() > standingQueue
 }
 
 // keepsUp reports whether a peer has just been heard, and its work, its links and our lane at that peer are no later than they are elsewhere.

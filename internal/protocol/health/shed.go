@@ -136,3 +136,8 @@ func (f *FlowControl) shedLately() bool {
 
 // PeerSheds is Sheds for a peer.
 func (f *FlowControl) PeerSheds(v chain.Validator) bool { return f.monitor.flows.peers[v].Sheds }
+
+// readsLate reports whether messages wait for a peer's processors, which looks like a queue on the way there.
+func (f *FlowControl) readsLate(v chain.Validator) bool {
+	return (f.monitor.Peers[v].Limps || f.PeerSheds(v)) && !f.PeerBacksOff(v)
+}
