@@ -39,6 +39,13 @@ func TestAValidatorThatFallsBehindReportsABacklog(t *testing.T) {
 	}
 }
 
+func TestAValidatorKnowsHowFarItTrailsEvenAfterAnAbsence(t *testing.T) {
+	m := calmMonitor(5)
+	if load := m.Measure(Work{Head: ourLock - 90, Locked: ourLock - 90, Loop: new(Meter{Sample: 1})}); !load.Recovering || load.Behind != 9*time.Second {
+		t.Errorf("it measured %+v", load)
+	}
+}
+
 func TestWhoCanRelay(t *testing.T) {
 	const slow = 3 * slowMargin
 	for name, test := range map[string]struct {
