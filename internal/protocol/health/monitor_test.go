@@ -41,6 +41,7 @@ func TestAValidatorThatFallsBehindReportsABacklog(t *testing.T) {
 
 func TestAValidatorKnowsHowFarItTrailsEvenAfterAnAbsence(t *testing.T) {
 	m := calmMonitor(5)
+	m.env.Clock = chaintime.New(chaintime.Config{}, chaintime.Time{})
 	if load := m.Measure(Work{Head: ourLock - 90, Locked: ourLock - 90, Loop: new(Meter{Sample: 1})}); !load.Recovering || load.Behind != 9*time.Second {
 		t.Errorf("it measured %+v", load)
 	}
