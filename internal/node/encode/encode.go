@@ -83,6 +83,12 @@ func Receipt(b []byte, frame *chain.Frame, index int) []byte {
 
 // ReceiptAt is Receipt for a receipt that stands in for the frame's own.
 func ReceiptAt(b []byte, r *chain.Receipt, frame *chain.Frame, index int) []byte {
+	h := &frame.Header
+	return appendPlace(appendTerms(b, r), h.Seq, h.Block, h.Part, uint64(frame.Place(index)), api.TimeOf(h.Slot))
+}
+
+// appendTerms begins an api.Receipt, and appendPlace ends it.
+func appendTerms(b []byte, r *chain.Receipt) []byte {
 	b = appendHex(b, `{"id":`, r.ID[:])
 	b = appendHex(b, `,"payer":`, r.Payer[:])
 	b = appendHex(b, `,"payee":`, r.Payee[:])
@@ -105,12 +111,15 @@ func ReceiptAt(b []byte, r *chain.Receipt, frame *chain.Frame, index int) []byte
 		b = append(append(b, `","reason":"`...), r.Reason.String()...)
 	}
 	b = append(b, '"')
-	b = r.AppendEnclosedJSON(b)
-	b = appendNumber(b, `,"seq":`, frame.Header.Seq)
-	b = appendNumber(b, `,"block":`, frame.Header.Block)
-	b = appendNumber(b, `,"part":`, uint64(frame.Header.Part))
-	b = appendNumber(b, `,"index":`, uint64(frame.Place(index)))
-	return append(appendNumber(b, `,"time":`, uint64(api.TimeOf(frame.Header.Slot))), '}')
+	return r.AppendEnclosedJSON(b)
+}
+
+func appendPlace(b []byte, seq, block uint64, part uint8, index uint64, time api.Timestamp) []byte {
+	b = appendNumber(b, `,"seq":`, seq)
+	b = appendNumber(b, `,"block":`, block)
+	b = appendNumber(b, `,"part":`, uint64(part))
+	b = appendNumber(b, `,"index":`, index)
+	return append(appendNumber(b, `,"time":`, uint64(time)), '}')
 }
 
 func appendNumber(b []byte, before string, n uint64) []byte {

@@ -10,13 +10,29 @@ import (
 
 // Payment appends the answer about a purchase. Its proof, which is most of it, comes last.
 func Payment(b []byte, answer api.Payment) []byte {
-	proof := answer.Proof
-	if proof == nil {
-		return Value(b, &answer)
+	if answer.Proof != nil {
+		b = slices.Grow(b, 2*ReceiptSize+proofSize(answer.Proof))
 	}
-	answer.Proof = nil
-	b = Value(slices.Grow(b, 2*ReceiptSize+proofSize(proof)), &answer)
-	return append(appendProof(append(b[:len(b)-len("}")], `,"proof":`...), proof), '}')
+	b = appendText(appendHex(b, `{"id":`, answer.ID[:]), `,"state":`, string(answer.State))
+	if answer.Scope != "" {
+		b = appendText(b, `,"scope":`, string(answer.Scope))
+	}
+	if answer.Acceptance != nil {
+		b = Value(append(b, `,"acceptance":`...), answer.Acceptance)
+	}
+	if r := answer.Receipt; r != nil {
+		b = appendPlace(appendTerms(append(b, `,"receipt":`...), &r.Receipt), r.Seq, r.Block, r.Part, uint64(r.Index), r.Time)
+	}
+	if answer.Cursor != "" {
+		b = appendText(b, `,"cursor":`, string(answer.Cursor))
+	}
+	if answer.Revoked {
+		b = append(b, `,"revoked":true`...)
+	}
+	if b = appendAsOf(b, answer.AsOf); answer.Proof != nil {
+		b = appendProof(append(b, `,"proof":`...), answer.Proof)
+	}
+	return append(b, '}')
 }
 
 // proofSize returns about how many bytes appendProof appends.

@@ -158,7 +158,7 @@ func (p *PendingAbsence) Second() (_ *ClosedSecond, done bool, _ error) {
 		} else if err := second.check(); err != nil {
 			return nil, false, err
 		}
-		as.replica.Payments.checked.keep(second)
+		as.replica.Payments.checked.keep(expiry, second, second.set.Len(), keptPrints)
 	}
 	return &ClosedSecond{second, root}, true, nil
 }

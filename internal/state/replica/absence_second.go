@@ -2,8 +2,6 @@ package replica
 
 import (
 	"errors"
-	"slices"
-	"sync"
 
 	"kestrel/api"
 	"kestrel/chain"
@@ -47,35 +45,5 @@ func (s *checkedSecond) check() error {
 	}
 }
 
-// Beside the latest, up to keptSeconds are kept, while they have no more than keptPrints. Each of those takes about 16 bytes.
-const keptSeconds, keptPrints = 64, 1 << 21
-
-// checkedSeconds keeps the latest that proofs were asked for, whatever the garbage collector does. The newest is last.
-type checkedSeconds struct {
-	mu     sync.Mutex
-	latest []*checkedSecond
-}
-
-func (cs *checkedSeconds) find(expiry chain.Expiry) *checkedSecond {
-	cs.mu.Lock()
-	defer cs.mu.Unlock()
-	for _, s := range slices.Backward(cs.latest) {
-		if s.expiry == expiry {
-			return s
-		}
-	}
-	return nil
-}
-
-func (cs *checkedSeconds) keep(fresh *checkedSecond) {
-	cs.mu.Lock()
-	defer cs.mu.Unlock()
-	older := slices.DeleteFunc(cs.latest, func(s *checkedSecond) bool { return s.expiry == fresh.expiry })
-	first := len(older)
-	for room := keptPrints; first > max(len(older)-keptSeconds, 0); first-- {
-		if room -= older[first-1].set.Len(); room < 0 {
-			break
-		}
-	}
-	cs.latest = append(slices.Delete(older, 0, first), fresh)
-}
+// keptPrints bounds the seconds that are kept for further proofs, beside the latest. Each fingerprint takes about 16 bytes.
+const keptPrints = 1 << 21

@@ -14,9 +14,11 @@ type Payments struct {
 	feed        *Feed
 	finalRecord func(chain.RecordKey) (chain.Record, bool)
 
-	trees recall[chain.Tree]
+	trees     recall[chain.Tree]
+	frames    recall[chain.Frame]
+	provables lately[provableKey, provable]
 	// checked is filled by the proofs of absence.
-	checked checkedSeconds
+	checked lately[chain.Expiry, checkedSecond]
 }
 
 // Payment tells what became of a purchase, as of the shown chain. With a last slot
@@ -156,33 +158,10 @@ func (ps *Payments) receiptAt(v *view, at place) (*api.Receipt, error) {
 		receipt.Receipt = v.entry(seq).Receipts[index]
 		return receipt, nil
 	}
-	if receipt.Receipt, err = ps.blocks.loadReceipt(header, index); err != nil {
+	if stored := ps.provables.find(ps.keyOf(header)); stored != nil {
+		receipt.Receipt = stored.receipts[index]
+	} else if receipt.Receipt, err = ps.blocks.loadReceipt(header, index); err != nil {
 		return nil, err
 	}
 	return receipt, nil
-}
-
-// proveReceipt proves a receipt at the level that it has in the view.
-func (ps *Payments) proveReceipt(v *view, receipt *api.Receipt) (*chain.ReceiptProof, error) {
-	header, err := ps.blocks.storedHeader(v, receipt.Seq)
-	if err != nil {
-		return nil, err
-	}
-	anchor, err := ps.blocks.anchorAtLevel(v, receipt.Seq)
-	if err != nil {
-		return nil, err
-	}
-	tree, err := ps.trees.get(header, func() (*chain.Tree, error) {
-		frame, err := ps.blocks.frame(v, receipt.Seq)
-		if err != nil {
-			return nil, err
-		}
-		leaves := make([]chain.Hash, len(frame.Receipts))
-		ps.inShares(len(leaves), func(_, first, end int) { chain.AppendLeaves(leaves[first:first:end], frame.Receipts[first:end]) })
-		return new(chain.NewTree(leaves)), nil
-	})
-	if err != nil {
-		return nil, err
-	}
-	return &chain.ReceiptProof{Index: receipt.Index, Path: tree.Path(int(receipt.Index)), Anchor: anchor}, nil
 }
