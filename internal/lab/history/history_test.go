@@ -144,3 +144,44 @@ func FuzzRead(f *testing.F) {
 		}
 	})
 }
+
+// A stuck is a disk that takes nothing until it is told to.
+type stuck struct {
+	free chan struct{}
+	bytes.Buffer
+}
+
+func (s *stuck) Write(p []byte) (int, error) {
+	<-s.free
+	return s.Buffer.Write(p)
+}
+
+func TestNobodyWaitsForTheDiskAndTheOrderHolds(t *testing.T) {
+	const writers, each = 4, 20_000
+	disk := &stuck{free: make(chan struct{})}
+	w := NewWriter(disk, Run{})
+	var group sync.WaitGroup
+	for writer := range writers {
+		group.Go(func() {
+			for nonce := range uint64(each) {
+				w.Write(&Send{Lane: chain.Validator(writer), Nonce: nonce})
+			}
+		})
+	}
+	group.Wait()
+	close(disk.free)
+	if err := w.Close(); err != nil || disk.Len() < 2*bufferSize {
+		t.Fatalf("it wrote %d bytes: %v", disk.Len(), err)
+	}
+	sends, err := readAll(disk.Bytes(), KindSend)
+	if err != nil || len(sends) != writers*each {
+		t.Fatalf("got %d sends and %v", len(sends), err)
+	}
+	var next [writers]uint64
+	for _, record := range sends {
+		send := record.(*Send)
+		if next[send.Lane]++; send.Nonce != next[send.Lane]-1 {
+			t.Fatalf("send %d of writer %d is out of order", send.Nonce, send.Lane)
+		}
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"kestrel/api"
 	"kestrel/chain"
@@ -20,17 +21,31 @@ const (
 	prefixSize = 1 + 4
 	maxRecord  = 32 << 20
 	bufferSize = 1 << 20
+	// Records are written in the background each time that drainSize more bytes wait. Beyond mostWaiting, Write waits for that.
+	drainSize, mostWaiting = 256 << 10, 256 << 20
 )
 
 // A Writer records a history. It is safe for concurrent use. Its first
 // failure is kept for Close, so that a load generator checks only once.
+//
+// Write takes no lock and makes no system call, unless the disk is far behind. A load records each reply and event on
+// the goroutine that reads its connection, so one that held a lock while it waited for a disk, or for a core, would stop them all.
 type Writer struct {
 	codecs sync.Pool
+	// latest leads to all the records that wait, and size counts their bytes.
+	latest atomic.Pointer[waiting]
+	size   atomic.Int64
 
 	mu  sync.Mutex
 	out *bufio.Writer
 	sum uint32
 	err error
+}
+
+type waiting struct {
+	encoded []byte
+	err     error
+	next    *waiting
 }
 
 // NewWriter starts a history with its Run.
@@ -50,15 +65,37 @@ func (w *Writer) Write(record Record) {
 	c.code(record)
 	binary.BigEndian.PutUint32(c.out[1:], uint32(len(c.out)-prefixSize))
 
+	added := &waiting{slices.Clone(c.out), c.err, w.latest.Load()}
+	for !w.latest.CompareAndSwap(added.next, added) {
+		added.next = w.latest.Load()
+	}
+	switch size := w.size.Add(int64(len(c.out))); {
+	case size > mostWaiting:
+		w.drain()
+	case size/drainSize != (size-int64(len(c.out)))/drainSize:
+		go w.drain()
+	}
+}
+
+// drain writes the records that wait.
+func (w *Writer) drain() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.err == nil {
-		w.err = c.err
+	var first *waiting
+	for r := w.latest.Swap(nil); r != nil; {
+		r.next, first, r = first, r, r.next
 	}
-	if w.err == nil {
-		w.sum = crc32.Update(w.sum, castagnoli, c.out)
-		_, w.err = w.out.Write(c.out)
+	size := 0
+	for r := first; r != nil; r = r.next {
+		if size += len(r.encoded); w.err == nil {
+			w.err = r.err
+		}
+		if w.err == nil {
+			w.sum = crc32.Update(w.sum, castagnoli, r.encoded)
+			_, w.err = w.out.Write(r.encoded)
+		}
 	}
+	w.size.Add(-int64(size))
 }
 
 // WriteOpening records the contents of the genesis's accounts file.
@@ -97,6 +134,7 @@ func (w *Writer) WriteBlock(block *api.Block) {
 
 // Close marks the history as whole, and drops later records. It does not close the underlying writer.
 func (w *Writer) Close() error {
+	w.drain()
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	err := w.err

@@ -60,9 +60,11 @@ func Merge(ctx context.Context, dir string, query load.SpanQuery, limits check.L
 	report.Setting.Machine = plan.describe(outcomes)
 	late, tolerated := plan.lateness(outcomes, measured, limits.SharedMachine)
 	report.Unmet, report.Tolerated = slices.Concat(report.Unmet, plan.failures(outcomes, measured.Faults), late), tolerated
-	logs := make([]string, len(plan.Hosts))
-	for i := range logs {
-		logs[i] = filepath.Join(hostDir(dir, i), "logs")
+	var logs []string
+	for i, host := range plan.Hosts {
+		if len(plan.share(host).Here) > 0 { // An empty folder may not survive its copying.
+			logs = append(logs, filepath.Join(hostDir(dir, i), "logs"))
+		}
 	}
 	waits, err := waittrace.Explain(measured.Start, plan.Scenario.Map, measured.Results.Samples, logs...)
 	if report.AddWaits(waits); err != nil {

@@ -308,7 +308,7 @@ func (l *Load) Stop(ctx context.Context) *Results {
 	l.connections.stop()
 
 	results := NewResults()
-	l.tally.update(results.Merge)
+	l.tally.each(results.Merge)
 	if l.config.Map != nil {
 		results.SiteNames = l.config.Map.Sites
 	}
@@ -331,7 +331,7 @@ func (l *Load) Close() error {
 }
 
 func (l *Load) counts() (counts Counts) {
-	l.tally.update(func(r *Results) { counts = r.Counts })
+	l.tally.each(func(r *Results) { counts.add(r.Counts) })
 	return counts
 }
 

@@ -121,3 +121,16 @@ func FuzzResults(f *testing.F) {
 		}
 	})
 }
+
+func TestNobodyWaitsForOneWhoIsStuckInTheTally(t *testing.T) {
+	till := newTill(1)
+	till.tally.update(func(r *Results) {
+		r.Offered++
+		till.tally.sent(new(Row), ms)
+	})
+	till.tally.sent(new(Row), 3*ms)
+	all := NewResults()
+	if till.tally.each(all.Merge); till.counts().Offered != 3 || all.Lag.Quantile(0.5) > 2 || all.Lag.Quantile(1) != 3 {
+		t.Errorf("got %+v, with lags of %+v", till.counts(), all.Lag.Percentiles())
+	}
+}

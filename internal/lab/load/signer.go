@@ -195,17 +195,19 @@ func newBatch() *batch {
 
 func (l *Load) signBatch(b *batch) {
 	defer close(b.signed)
-	var rows [batchSize]signedRow
+	ours, shops := b.unsigned[:0], make([]int, 0, batchSize)
 	for i := range b.unsigned {
-		row := &rows[i]
-		row.Row = b.unsigned[i]
-		var ours bool
-		if row.shop, ours = l.shopOf(&row.Order); ours {
-			payment := l.sign(&row.Order, row.Validator)
-			row.id, row.nonce, row.size = payment.ID, payment.Nonce, len(payment.Append(row.payment[:0]))
+		if shop, here := l.shopOf(&b.unsigned[i].Order); here {
+			ours, shops = append(ours, b.unsigned[i]), append(shops, shop)
 		}
 	}
-	b.unsigned, b.rows = nil, append(b.rows, slices.DeleteFunc(rows[:], func(row signedRow) bool { return row.size == 0 })...)
+	b.unsigned, b.rows = nil, make([]signedRow, len(ours))
+	for i := range b.rows {
+		row := &b.rows[i]
+		row.Row, row.shop = ours[i], shops[i]
+		payment := l.sign(&row.Order, row.Validator)
+		row.id, row.nonce, row.size = payment.ID, payment.Nonce, len(payment.Append(row.payment[:0]))
+	}
 }
 
 func (l *Load) sendBatch(ctx context.Context, b *batch) {

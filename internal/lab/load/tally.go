@@ -12,14 +12,47 @@ import (
 type tally struct {
 	mu      sync.Mutex
 	results *Results
-	// latestFinal is the latest block in results.Finals.
+	// spares take what comes while the lock is held. Every purchase needs it several times, so a holder whose core was stolen would stop the whole load.
+	spares [3]struct {
+		mu      sync.Mutex
+		results *Results
+	}
+	// latestFinal is the latest block in the Finals.
 	latestFinal atomic.Uint64
 }
 
+// update changes any one part of the results.
 func (t *tally) update(change func(*Results)) {
-	t.mu.Lock()
+	if !t.mu.TryLock() {
+		for i := range t.spares {
+			if spare := &t.spares[i]; spare.mu.TryLock() {
+				defer spare.mu.Unlock()
+				if spare.results == nil {
+					spare.results = NewResults()
+				}
+				change(spare.results)
+				return
+			}
+		}
+		t.mu.Lock()
+	}
 	defer t.mu.Unlock()
 	change(t.results)
+}
+
+// each visits all the parts, as of one moment.
+func (t *tally) each(visit func(*Results)) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	visit(t.results)
+	for i := range t.spares {
+		spare := &t.spares[i]
+		spare.mu.Lock()
+		defer spare.mu.Unlock()
+		if spare.results != nil {
+			visit(spare.results)
+		}
+	}
 }
 
 func (t *tally) sent(row *Row, now time.Duration) {
@@ -66,10 +99,10 @@ func (t *tally) final(block uint64, now time.Duration) {
 	if block != 0 && block <= t.latestFinal.Load() {
 		return
 	}
-	t.update(func(r *Results) {
-		r.Finals.add(Final{Block: block, At: now})
-		t.latestFinal.Store(max(t.latestFinal.Load(), block))
-	})
+	t.update(func(r *Results) { r.Finals.add(Final{Block: block, At: now}) })
+	for latest := t.latestFinal.Load(); latest < block && !t.latestFinal.CompareAndSwap(latest, block); {
+		latest = t.latestFinal.Load()
+	}
 }
 
 // ended counts a purchase's ending, and its waits if it was funded.
