@@ -197,20 +197,13 @@ func (n *node) call(ctx context.Context, method string, params, result any) (his
 	return exchange, err
 }
 
-// request starts a call whose result is a payment's state. It may reply before it returns.
-func (n *node) request(conn *connection, method string, params any, reply func(history.Exchange, *api.Payment, error)) {
-	if conn == nil {
+// ask starts a question about a payment. It may reply before it returns.
+func (n *node) ask(question api.PaymentParams, reply func(history.Exchange, *api.Payment, error)) {
+	if conn := n.conn(0); conn == nil {
 		reply(history.Exchange{}, nil, errDown)
-		return
+	} else {
+		conn.Ask(question, n.timed(reply))
 	}
-	done := n.timed(reply)
-	conn.Go(method, params, func(result []byte, err error) {
-		answer := new(api.Payment)
-		if err == nil {
-			err = client.Decode(result, answer)
-		}
-		done(answer, err)
-	})
 }
 
 // timed returns the reply for a call that begins now.

@@ -114,7 +114,7 @@ func (l *Load) nextVerdict(p *purchase, expiry time.Duration) (lastSlot chain.Sl
 }
 
 func (l *Load) askPayment(n *node, question api.PaymentParams, reply func(*api.Payment, error)) {
-	n.request(n.conn(0), api.MethodPayment, question, func(exchange history.Exchange, answer *api.Payment, err error) {
+	n.ask(question, func(exchange history.Exchange, answer *api.Payment, err error) {
 		if err == nil {
 			l.recordAnswer(exchange, question, answer)
 		}
