@@ -18,6 +18,10 @@ type faultIndexes struct {
 	outages, weakenings faultIndex
 	// takenOut has, by validator, those that keep it from a majority. silenced has, by node, those that keep news from its clients.
 	takenOut, silenced map[string]faultIndex
+	// felts has every fault, and weakLinks those that only weaken links, for as long as nearby does.
+	felts, weakLinks faultIndex
+	// readiness says when a majority was ready.
+	readiness stepFunction
 	// firstStruck is when each node's first fault began.
 	firstStruck map[string]time.Time
 }
@@ -36,6 +40,7 @@ func (c *checker) indexFaults() {
 		onClients: newFaultIndex(those(func(f *history.Fault) bool {
 			return f.Do == history.DoSqueeze || f.Do == history.DoSlow || f.Do == history.DoVanish
 		}), foresight, longest),
+		felts: newFaultIndex(c.faults, inFlight, c.recovery), weakLinks: newFaultIndex(those(weakensLinks), foresight, longest),
 		squeezes:   newFaultIndex(those(func(f *history.Fault) bool { return f.Do == history.DoSqueeze }), 0, c.recovery),
 		outages:    newFaultIndex(those(isOutage), inFlight, c.recovery),
 		weakenings: newFaultIndex(those(func(f *history.Fault) bool { return !isOutage(f) }), inFlight, c.recovery),
@@ -61,6 +66,34 @@ func (c *checker) indexFaults() {
 	for node, faults := range silenced {
 		c.silenced[node] = newFaultIndex(faults, 0, c.recovery)
 	}
+	c.readiness = newStepFunction(c.felts, c.findMajorityReady)
+}
+
+// A stepFunction holds a function of time that changes only at the edges of some faults' windows.
+type stepFunction struct {
+	edges []time.Time
+	// values has that before the first edge, and then for each edge those at it and after it.
+	values []bool
+}
+
+func newStepFunction(x faultIndex, value func(time.Time) bool) (f stepFunction) {
+	for _, window := range x {
+		f.edges = append(f.edges, window.from, window.until)
+	}
+	slices.SortFunc(f.edges, time.Time.Compare)
+	f.edges, f.values = slices.CompactFunc(f.edges, time.Time.Equal), []bool{value(time.Time{})}
+	for _, edge := range f.edges {
+		f.values = append(f.values, value(edge), value(edge.Add(time.Nanosecond)))
+	}
+	return f
+}
+
+func (f *stepFunction) at(t time.Time) bool {
+	i, atEdge := slices.BinarySearchFunc(f.edges, t, time.Time.Compare)
+	if atEdge {
+		return f.values[2*i+1]
+	}
+	return f.values[2*i]
 }
 
 // A faultIndex is an interval tree. It is sorted by the windows' starts, and the middle of each range is that range's root.

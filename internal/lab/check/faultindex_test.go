@@ -40,6 +40,28 @@ func TestAnIndexOffersExactlyTheFaultsNearATime(t *testing.T) {
 	}
 }
 
+func TestReadinessIsLookedUpAsItWouldBeFound(t *testing.T) {
+	random, c, seen := rand.New(rand.NewPCG(1, 2)), sharedChecker(), map[bool]int{}
+	c.faults = shortFaults(40, random)
+	c.faults[7].Until, c.faults[7].From, c.faults[9].RecoversWithin = time.Time{}, runStart.Add(50*time.Second), history.Offset(5*time.Second)
+	c.indexFaults()
+	times := []time.Time{runStart.Add(-time.Hour), runStart.Add(time.Hour)}
+	for _, f := range c.faults {
+		times = append(times, f.From, f.From.Add(-inFlight), f.From.Add(time.Second), f.Until.Add(c.recovery(f)))
+	}
+	for _, near := range times {
+		for offset := range time.Duration(3) {
+			at := near.Add(offset - 1)
+			if seen[c.majorityReady(at)]++; c.majorityReady(at) != c.findMajorityReady(at) {
+				t.Fatalf("at %v it has %t", at, c.majorityReady(at))
+			}
+		}
+	}
+	if seen[true] < 20 || seen[false] < 20 {
+		t.Errorf("the faults test little: %v", seen)
+	}
+}
+
 func TestAStallExcusesNothing(t *testing.T) {
 	for name, plant := range map[string]func(*run){
 		"a drop":       func(r *run) { r.reportDropped(r.lose(53), 63) },

@@ -2,6 +2,7 @@ package check
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"sort"
 	"time"
@@ -19,7 +20,14 @@ const (
 	rejoining = 1500 * time.Millisecond
 )
 
-func validatorName(v chain.Validator) string { return fmt.Sprint("v", uint64(v)) }
+var validatorNames = func() (names [math.MaxUint8 + 1]string) {
+	for v := range names {
+		names[v] = fmt.Sprint("v", v)
+	}
+	return names
+}()
+
+func validatorName(v chain.Validator) string { return validatorNames[v] }
 
 func validatorsOf(f *history.Fault) []string {
 	return slices.DeleteFunc(slices.Clone(f.Nodes), isReader)
@@ -75,7 +83,10 @@ func (c *checker) leads(node string, f *history.Fault, at time.Time) bool {
 }
 
 // majorityReady reports whether a majority was up, and had had its time to recover, for all of a payment's flight from this time.
-func (c *checker) majorityReady(at time.Time) bool {
+func (c *checker) majorityReady(at time.Time) bool { return c.readiness.at(at) }
+
+// findMajorityReady is what readiness holds.
+func (c *checker) findMajorityReady(at time.Time) bool {
 	return c.majorityWithout(at, func(f *history.Fault) bool { return c.felt(f, at) })
 }
 

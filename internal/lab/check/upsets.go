@@ -43,21 +43,14 @@ const (
 
 // upset notes an upset unless a fault excuses it.
 func (c *checker) upset(h harm, promise Promise, rule, format string, args ...any) {
-	onWeakLinks, nearFault := false, false
-	if c.nearby.anyAt(h.at, func(f *history.Fault) bool {
-		if !mayTouch(f, h.node) {
-			return false
-		}
-		if c.mayExcuse(f, h.kind, h.at) {
-			if nearFault = true; c.reaches(f, h) {
-				return true
-			}
-		}
-		onWeakLinks = onWeakLinks || weakensLinks(f) && covers(f, h.at, foresight, stallReach*time.Second)
-		return false
-	}) {
+	mayExcuse := func(f *history.Fault) bool { return mayTouch(f, h.node) && c.mayExcuse(f, h.kind, h.at) }
+	if c.felts.anyAt(h.began, func(f *history.Fault) bool { return mayExcuse(f) && c.reaches(f, h) }) {
 		return
 	}
+	nearFault := c.nearby.anyAt(h.at, mayExcuse)
+	onWeakLinks := c.weakLinks.anyAt(h.at, func(f *history.Fault) bool {
+		return mayTouch(f, h.node) && covers(f, h.at, foresight, stallReach*time.Second)
+	})
 	key := upsetKey{h.at.Unix(), promise, rule, nearFault}
 	if c.upsets.bySecond[key] == nil {
 		c.upsets.bySecond[key] = &upset{evidence: fmt.Sprintf(format, args...)}

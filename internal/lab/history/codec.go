@@ -16,6 +16,8 @@ type codec struct {
 	out []byte
 	in  *chain.Decoder // nil when writing
 	err error          // of writing
+	// refusals holds the errors that have been read lately, by their encoding.
+	refusals map[string]api.Error
 }
 
 // code passes a record through. The plentiful kinds are binary; the rest are JSON.
@@ -51,9 +53,32 @@ func (c *codec) send(s *Send) {
 	number(c, &s.Nonce)
 	c.flag(&s.Invalid)
 	optional(c, &s.Reply, c.reply)
-	optional(c, &s.Error, func(e *api.Error) { c.json(e) })
+	optional(c, &s.Error, c.refusal)
 	if s.Grant != nil || c.in != nil && c.in.More() {
 		optional(c, &s.Grant, func(id *chain.ID) { c.fixed(id[:]) })
+	}
+}
+
+// refusal decodes each text once. An overload or a halt has millions that are alike, and JSON costs ten times the rest of a send.
+func (c *codec) refusal(e *api.Error) {
+	const mostKept = 1 << 12
+	if c.in == nil {
+		c.json(e)
+		return
+	}
+	var encoded chain.Bytes
+	c.bytes(&encoded)
+	known, found := c.refusals[string(encoded)]
+	if !found {
+		if len(c.refusals) == mostKept {
+			clear(c.refusals)
+		}
+		c.in.Require(json.Unmarshal(encoded, e) == nil, "bad JSON")
+		known = *e
+		c.refusals[string(encoded)] = known
+	}
+	if *e = known; e.Data.AsOf != nil {
+		e.Data.AsOf = new(*e.Data.AsOf)
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"iter"
 	"slices"
 
+	"kestrel/api"
 	"kestrel/chain"
 )
 
@@ -26,7 +27,7 @@ func Read(in io.Reader, wanted ...Kind) iter.Seq2[Record, error] {
 // ReadIf is like Read, but asks about each record whether it is wanted.
 func ReadIf(in io.Reader, wanted func(Kind) bool) iter.Seq2[Record, error] {
 	return func(yield func(Record, error) bool) {
-		r := reader{in: bufio.NewReaderSize(in, bufferSize), wanted: wanted}
+		r := reader{in: bufio.NewReaderSize(in, bufferSize), wanted: wanted, refusals: map[string]api.Error{}}
 		err := r.open()
 		for err == nil {
 			var record Record
@@ -57,11 +58,12 @@ func Dump(out io.Writer, in io.Reader) error {
 var errEnd = errors.New("the history is over")
 
 type reader struct {
-	in     *bufio.Reader
-	wanted func(Kind) bool
-	sum    uint32
-	prefix [prefixSize]byte
-	body   []byte
+	in       *bufio.Reader
+	wanted   func(Kind) bool
+	sum      uint32
+	prefix   [prefixSize]byte
+	body     []byte
+	refusals map[string]api.Error
 }
 
 func (r *reader) open() error {
@@ -95,7 +97,7 @@ func (r *reader) next() (Record, error) {
 	if !r.wanted(kind) {
 		return nil, nil
 	}
-	record, c := kinds[kind].blank(), codec{in: chain.NewDecoder(r.body)}
+	record, c := kinds[kind].blank(), codec{in: chain.NewDecoder(r.body), refusals: r.refusals}
 	c.code(record)
 	if kind == KindEpochs || kind == KindOpening || kind == KindLater || kind == KindPartial {
 		r.body = nil // these point into it
