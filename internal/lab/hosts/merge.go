@@ -16,6 +16,7 @@ import (
 	"kestrel/internal/lab/check"
 	"kestrel/internal/lab/devnet"
 	"kestrel/internal/lab/load"
+	"kestrel/internal/lab/scenario"
 	"kestrel/internal/lab/waittrace"
 )
 
@@ -52,6 +53,11 @@ func Merge(ctx context.Context, dir string, query load.SpanQuery, limits check.L
 	}
 	if err := plan.takeNetworkTimes(filepath.Join(dir, networkFaultsFile), measured.Faults); err != nil {
 		return nil, err
+	}
+	for i, f := range plan.Scenario.Faults {
+		if plan.Reboots == Real && f.Do == scenario.Reboot {
+			takeRecovery(&measured.Faults[i], measured.Startups)
+		}
 	}
 	if len(query.Events) == 0 {
 		query.Events = events(measured.Faults, measured.Start, measured.Results.Duration)
@@ -150,6 +156,18 @@ func (p *Plan) takeNetworkTimes(path string, applied []bench.Applied) error {
 		}
 	}
 	return nil
+}
+
+// takeRecovery finds when the nodes of a real reboot were ready again. No host could watch that as part of the fault.
+func takeRecovery(reboot *bench.Applied, startups []devnet.Startup) {
+	for _, node := range reboot.Nodes {
+		i := slices.IndexFunc(startups, func(s devnet.Startup) bool { return s.Node == node && s.Began.After(reboot.From) })
+		if i < 0 || startups[i].Ready.IsZero() {
+			reboot.Stuck = true
+		} else if startups[i].Ready.After(reboot.Recovered) {
+			reboot.Recovered = startups[i].Ready
+		}
+	}
 }
 
 // events returns when the faults began and ended during the load. Waits are kept by the second, so changes that are closer count as one.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kestrel/internal/lab/bench"
+	"kestrel/internal/lab/devnet"
 	"kestrel/internal/lab/geo"
 	"kestrel/internal/lab/scenario"
 )
@@ -109,5 +110,15 @@ func TestEachStartAndEndDuringTheLoadIsAnEvent(t *testing.T) {
 	}, start, 10*time.Second)
 	if want := []time.Duration{1300 * time.Millisecond, 4900 * time.Millisecond, 7 * time.Second}; !slices.Equal(got, want) {
 		t.Errorf("got %v", got)
+	}
+}
+
+func TestARealRebootEndsWhenItsLastNodeIsReady(t *testing.T) {
+	at := func(second int64) time.Time { return time.Unix(second, 0) }
+	startups := []devnet.Startup{{Node: "v0", Began: at(12), Ready: at(15)}, {Node: "v1", Began: at(12), Ready: at(14)}, {Node: "v2", Began: at(12)}}
+	all, stuck := bench.Applied{Nodes: []string{"v0", "v1"}, From: at(10)}, bench.Applied{Nodes: []string{"v1", "v2"}, From: at(10)}
+	takeRecovery(&all, startups)
+	if takeRecovery(&stuck, startups); all.Stuck || !all.Recovered.Equal(at(15)) || !stuck.Stuck {
+		t.Errorf("got %+v and %+v", all, stuck)
 	}
 }
