@@ -28,8 +28,8 @@ func (o *Outline) Draw(r *Receipt, c *Committee, sums *Sums) bool {
 		return false
 	}
 	*o = Outline{PaysRequest: true, Fenced: attempt.Fence != 0, Parts: request.Parts}
-	var room [requestRoom]byte
-	sums.Sum(&o.Request, TagRequest, request.appendTerms(room[:0]))
+	var room [RequestRoom]byte
+	sums.Sum(&o.Request, TagRequest, request.AppendTerms(room[:0]))
 	return true
 }
 
@@ -39,6 +39,6 @@ func (o *Outline) Record(r *Receipt) Record {
 }
 
 // Obstacles returns the other keys under which a payment of a request must find no record.
-func (o *Outline) Obstacles(r *Receipt) [2]RecordKey {
-	return [...]RecordKey{fenceKey(&r.Payer, o.Request), CancelsTable.Key(o.Request[:])}
+func (o *Outline) Obstacles(r *Receipt) (fence, cancellation RecordKey) {
+	return fenceKey(&r.Payer, o.Request), CancelsTable.Key(o.Request[:])
 }

@@ -54,8 +54,11 @@ func (f *fields) parts() encodedParts {
 func (e encodedParts) len() int { return len(e) / partSize }
 
 func (e encodedParts) at(i int) Part {
-	part := []byte(e[i*partSize:][:partSize])
-	return Part{Payee: Address(part), Amount: Amount(be.Uint64(part[len(Address{}):]))}
+	return Part{Payee: Address([]byte(e[i*partSize:][:len(Address{})])), Amount: e.amount(i)}
+}
+
+func (e encodedParts) amount(i int) Amount {
+	return Amount(be.Uint64([]byte(e[i*partSize+len(Address{}):][:8])))
 }
 
 func (e encodedParts) list() (parts []Part) {
@@ -67,7 +70,7 @@ func (e encodedParts) list() (parts []Part) {
 
 func (e encodedParts) sum() (sum Amount) {
 	for i := range e.len() {
-		sum = addCapped(sum, e.at(i).Amount)
+		sum = addCapped(sum, e.amount(i))
 	}
 	return sum
 }

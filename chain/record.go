@@ -88,8 +88,11 @@ func (k RecordKey) Account() (_ Address, named bool) {
 	return Address(k.Bytes()), true
 }
 
-// Append appends the key as a record's encoding has it.
-func (k RecordKey) Append(b []byte) []byte { return append(b, k.encoded[:2+k.encoded[0]]...) }
+// Encoded returns the key as a record's encoding has it, without a copy.
+func (k *RecordKey) Encoded() []byte { return k.encoded[:2+k.encoded[0]] }
+
+// Append appends what Encoded returns.
+func (k RecordKey) Append(b []byte) []byte { return append(b, k.Encoded()...) }
 
 func (k RecordKey) String() string { return string(appendHex(nil, k.encoded[1:2+k.encoded[0]])) }
 
@@ -128,7 +131,7 @@ func (r *Record) Size() int { return RecordOverhead + int(r.Key.encoded[0]) + le
 
 // Append appends the record's encoding.
 func (r *Record) Append(b []byte) []byte {
-	b = append(r.Key.Append(be.AppendUint32(b, uint32(r.Deadline))), r.Owner[:]...)
+	b = append(append(be.AppendUint32(b, uint32(r.Deadline)), r.Key.Encoded()...), r.Owner[:]...)
 	return append(be.AppendUint16(b, uint16(len(r.Value))), r.Value...)
 }
 

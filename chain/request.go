@@ -78,14 +78,15 @@ func (r Request) FirstSlot() Slot { return cmp.Or(r.Since, r.Expiry).FirstSlot()
 
 // ID names the request by all its terms but the chain. A payment on any other terms pays another request.
 func (r Request) ID() Hash {
-	var room [requestRoom]byte
-	return TagRequest.Sum(r.appendTerms(room[:0]))
+	var room [RequestRoom]byte
+	return TagRequest.Sum(r.AppendTerms(room[:0]))
 }
 
-// requestRoom holds the terms of nearly every request.
-const requestRoom = 192
+// RequestRoom is enough bytes for the terms of nearly every request.
+const RequestRoom = 192
 
-func (r *Request) appendTerms(b []byte) []byte {
+// AppendTerms appends all that the id is made from.
+func (r *Request) AppendTerms(b []byte) []byte {
 	b = be.AppendUint64(append(b, r.Payee[:]...), uint64(r.Amount))
 	b = append(be.AppendUint32(b, uint32(r.Expiry)), r.Salt[:]...)
 	b = append(be.AppendUint32(be.AppendUint32(b, uint32(r.Since)), r.HoldSeconds), r.openByte())

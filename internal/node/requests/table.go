@@ -13,17 +13,8 @@ import (
 type key uint64
 
 func keyOf(seed maphash.Seed, r *chain.Request) key {
-	if !r.IsPlain() {
-		return key(maphash.Comparable(seed, r.ID()))
-	}
-	type terms struct {
-		amount chain.Amount
-		salt   chain.Salt
-		nonce  chain.Salt
-		payee  chain.Address
-		expiry chain.Expiry
-	}
-	return key(maphash.Comparable(seed, terms{r.Amount, r.Salt, r.Nonce, r.Payee, r.Expiry}) ^ maphash.String(seed, r.Reference))
+	var room [chain.RequestRoom]byte
+	return key(maphash.Bytes(seed, r.AppendTerms(room[:0])))
 }
 
 // A table finds the paid and declined receipts of one partial block by their key. It takes six bytes for each, and never changes.

@@ -117,8 +117,7 @@ func (l *Ledger) Standing(at *Layer, address chain.Address) chain.Standing {
 }
 
 func (l *Ledger) storedUnder(at *Layer, key chain.RecordKey) stored {
-	var room keyRoom
-	encoded := key.Append(room[:0])
+	encoded := key.Encoded()
 	return l.storedAt(at, encoded, hashKey(encoded))
 }
 

@@ -21,8 +21,8 @@ const (
 	openedAtOnce = 2048
 	// leastSpread is the size of a layer that is worth waking other processors for.
 	leastSpread = 4096
-	// balanceShares is a power of two.
-	balanceShares = 4
+	// From leastShared cells on, the balances are merged in balanceShares, which is a power of two. Each share reads all cells.
+	leastShared, balanceShares = 1 << 15, 4
 )
 
 // Finalize is Merge until it is done, and then Forget.
@@ -109,23 +109,24 @@ func (l *Ledger) overwrite(layers []*Layer) (marks []account) {
 	l.merging.Lock()
 	defer l.merging.Unlock()
 	layer := layers[0]
-	jobs := []func(){
-		func() { l.records.merge(&layer.records, layer.slot) },
-		func() { l.replay.remember(layer.settled.list); l.noteRequests(layer) },
-	}
-	marked := layer.parent.governance.MarksStandings()
-	if marked {
-		jobs = append(jobs, func() { marks = l.accounts.wronglyMarked(layer.records.standings) })
-	}
-	if len(layers) > 1 {
-		jobs = append(jobs, layers[1].records.sort) // The records take longest, and their order is the protocol's.
-	}
-	spread, shares := l.sideBySide, account(balanceShares)
-	if len(layer.balances.cells)+len(layer.records.list) < leastSpread {
-		spread, shares = inTurn, 1
+	marked, cells := layer.parent.governance.MarksStandings(), layer.balances.cells
+	jobs := []func(){func() { l.records.merge(&layer.records, layer.slot) }, func() {
+		l.replay.remember(layer.settled.list)
+		if l.noteRequests(layer); marked {
+			marks = l.accounts.wronglyMarked(layer.records.standings)
+		}
+		if len(layers) > 1 {
+			layers[1].records.sort() // The records take longest, and their order is the protocol's.
+		}
+	}}
+	spread, shares := l.sideBySide, account(1)
+	if len(cells)+len(layer.records.list) < leastSpread {
+		spread = inTurn
+	} else if len(cells) >= leastShared {
+		shares = balanceShares
 	}
 	for share := range shares {
-		jobs = append(jobs, func() { l.accounts.merge(layer.balances.cells, share, shares) })
+		jobs = append(jobs, func() { l.accounts.merge(cells, share, shares) })
 	}
 	spread(len(jobs), func(i int) { jobs[i]() })
 	if !marked && layer.governance.MarksStandings() {

@@ -20,7 +20,7 @@ func TestMergingSideBySideGivesTheSameRootAndImage(t *testing.T) {
 		l, random := ledger.New(richOpening(1).WithSmallSections(), new(chain.Governance)), rand.New(rand.NewPCG(1, 2))
 		l.Spread(spread)
 		for block := range 3 {
-			receipts := make([]chain.Receipt, 5000)
+			receipts := make([]chain.Receipt, 11_000)
 			for i := range receipts {
 				p := lockerPayment(kindtest.Lock, address(1), address(1), uint64(block*len(receipts)+i), 200, 0, now)
 				if i%10 > 0 {

@@ -57,10 +57,8 @@ func (t *trials) completeShortcut(r *chain.Receipt, p *preview) bool {
 		record := s.Record(r)
 		s.record.record = t.arena.encode(&record)
 		s.record.hash = t.guessed.note(s.record.record.key(), p)
-		var room keyRoom
-		for i, key := range s.Obstacles(r) {
-			s.obstacles[i] = t.guessed.note(key.Append(room[:0]), p)
-		}
+		fence, cancellation := s.Obstacles(r)
+		s.obstacles = [...]uint64{t.guessed.note(fence.Encoded(), p), t.guessed.note(cancellation.Encoded(), p)}
 	}
 	if s.signed && t.stageAuthority(r, p) {
 		t.keep(p)

@@ -142,8 +142,7 @@ func (x *execution) SetFlags(address chain.Address, flags chain.Flags) {
 
 // current returns a key's record as the payment has left it so far, expired or not.
 func (x *execution) current(key chain.RecordKey) stored {
-	var room keyRoom
-	encoded := key.Append(room[:0])
+	encoded := key.Encoded()
 	if r := x.staged.record(encoded); r != nil {
 		return r.after.orNone()
 	}

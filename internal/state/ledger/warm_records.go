@@ -38,9 +38,8 @@ func (t *trials) warmRecords(previews []preview, receipts []chain.Receipt) {
 			w.sources = append(w.sources, r.Source())
 		}
 	}
-	var room keyRoom
 	for i := range w.keys {
-		w.hashes = append(w.hashes, hashKey(w.keys[i].Append(room[:0])))
+		w.hashes = append(w.hashes, hashKey(w.keys[i].Encoded()))
 	}
 	for hashes := range slices.Chunk(w.hashes, previewRun) {
 		for inBase := range slices.Chunk(w.warmLayers(t.ledger, t.layer.parent, hashes), warmRun) {

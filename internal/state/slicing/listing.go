@@ -125,7 +125,7 @@ func (l *listing) add(d *Directory, receipts []chain.Receipt, each SideBySide) {
 	l.shares = resize(l.shares, (len(receipts)-l.count+shareLength-1)/shareLength)
 	each(len(l.shares), func(i int) {
 		first := l.count + i*shareLength
-		l.shares[i].fill(receipts[:min(first+shareLength, len(receipts))], first)
+		l.shares[i].fill(d, receipts[:min(first+shareLength, len(receipts))], first)
 		l.shares[i].findHomes(d)
 	})
 	for i := range l.shares {

@@ -36,31 +36,28 @@ type lookup struct {
 	hash    uint64
 }
 
-// fill notes the accounts that some receipts concern: the payer, the payee and both ends of each leg.
-func (s *share) fill(receipts []chain.Receipt, first int) {
+// fill notes the accounts that some receipts concern: the payer, the payee and both ends of each leg. The lists skip any repeats.
+func (s *share) fill(d *Directory, receipts []chain.Receipt, first int) {
 	s.byAddress, s.movers, s.lookups = s.byAddress[:0], s.movers[:0], s.lookups[:0]
-	for i := first; i < len(receipts); i++ {
-		r, own, ownSlices := &receipts[i], len(s.lookups), len(s.byAddress)
-		place := placeOf(uint32(i), r)
-		add := func(account *chain.Address) {
-			if listed := (numberedEntry{place, account[0]}); !slices.Contains(s.byAddress[ownSlices:], listed) {
-				s.byAddress = append(s.byAddress, listed)
-			} else if slices.ContainsFunc(s.lookups[own:], func(l lookup) bool { return l.account == *account }) {
-				return
-			}
-			s.lookups = append(s.lookups, lookup{account: *account, place: place})
+	add := func(account *chain.Address, at place) {
+		if s.byAddress = append(s.byAddress, numberedEntry{at, account[0]}); d.homes != nil {
+			s.lookups = append(s.lookups, lookup{account: *account, place: at})
 		}
-		add(&r.Payer)
-		add(&r.Payee)
+	}
+	for i := first; i < len(receipts); i++ {
+		r := &receipts[i]
+		place := placeOf(uint32(i), r)
+		add(&r.Payer, place)
+		add(&r.Payee, place)
 		if r.IsPlain() {
 			continue
 		}
 		for leg := range r.Legs() {
 			if !leg.From.Is(&r.Payer) {
-				add(&leg.From)
+				add(&leg.From, place)
 			}
 			if !leg.To.Is(&r.Payee) {
-				add(&leg.To)
+				add(&leg.To, place)
 			}
 		}
 		if _, moves := r.Mover(); moves {
