@@ -103,13 +103,24 @@ func (t *tables) warm(previews []preview, run *trials) {
 		sum += run.effects[i].stored + uint64(len(run.effects[i].accounts))
 	}
 	for i := range run.arena.writes {
-		sum += run.arena.writes[i].hash
+		s := run.arena.writes[i].record
+		sum += uint64(s[0] + s[len(s)-1])
 	}
 	for i := 0; i < len(run.arena.encoded); i += cacheLine {
 		sum += uint64(run.arena.encoded[i])
 	}
+	// A store that misses holds up all later ones, so the room that the lists will take is read too.
+	for _, s := range roomAfter(t.settled.list, len(previews)) {
+		sum += s.Seq
+	}
+	for i, room := 0, roomAfter(t.records.data, len(run.arena.encoded)); i < len(room); i += cacheLine {
+		sum += uint64(room[i])
+	}
 	runtime.KeepAlive(sum)
 }
+
+// roomAfter returns up to n items of a list's spare room.
+func roomAfter[T any](list []T, n int) []T { return list[len(list):min(len(list)+n, cap(list))] }
 
 // execute applies the rules that hold for every kind of payment, and leaves the rest to the kind.
 func (x *execution) execute(r *chain.Receipt, p *preview, index uint32) (outcome chain.Outcome, reason chain.Reason) {
@@ -133,7 +144,8 @@ func (x *execution) execute(r *chain.Receipt, p *preview, index uint32) (outcome
 	}
 	if outcome.Settles() {
 		layer.filter.add(p.idHash)
-		layer.settled.add(&Settlement{ID: r.ID, Seq: layer.seq, Index: index, Outcome: outcome}, p.idHash)
+		s := layer.settled.extend(p.idHash)
+		s.ID, s.Seq, s.Index, s.Outcome = r.ID, layer.seq, index, outcome
 	}
 	return outcome, reason
 }

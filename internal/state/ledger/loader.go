@@ -145,7 +145,7 @@ func readBucket(data []byte, piece *Piece) (*second, error) {
 	for d.More() {
 		var settlement Settlement
 		settlement.read(d, piece.expiry)
-		bucket.add(&settlement, hashID(&settlement.ID))
+		*bucket.extend(hashID(&settlement.ID)) = settlement
 	}
 	bucket.hashed = len(bucket.list)
 	return bucket, d.Finish()

@@ -36,9 +36,11 @@ func (s *settlements) find(id *chain.ID, hash uint32) *Settlement {
 	return nil
 }
 
-func (s *settlements) add(settlement *Settlement, hash uint32) {
+// extend returns the place for one more, which the caller must fill.
+func (s *settlements) extend(hash uint32) *Settlement {
 	s.places.add(hash, len(s.list))
-	s.list = append(s.list, *settlement)
+	s.list = append(s.list, Settlement{})
+	return &s.list[len(s.list)-1]
 }
 
 // reset empties the list, and leaves room for n.
