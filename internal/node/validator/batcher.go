@@ -1,6 +1,7 @@
 package validator
 
 import (
+	"cmp"
 	"context"
 	"runtime"
 	"slices"
@@ -22,6 +23,10 @@ const (
 	shallowQueue = 256
 	hiccup       = 40 * time.Millisecond
 	paceMemory   = 150 * time.Millisecond
+	// A batch is overdue after leastPatience and twice its time at the best recent pace. It goes to at most mostAttempts workers.
+	leastPatience, mostAttempts = 2 * time.Millisecond, 3
+	// leastRise lets that pace recover from a batch that needed no checks.
+	leastRise = 200 * time.Nanosecond
 )
 
 // A batcher gathers work until it is worth a batch of signature checks, and
@@ -30,8 +35,10 @@ type batcher[T any] struct {
 	workers int
 	limit   int          // signatures that may wait
 	linger  atomic.Int64 // how long the first of a batch waits for company
-	check   func(*chain.Batch, []T)
-	// urgent, if set, picks the items that may pass the others while there is no linger.
+	// check returns the call that acts on its verdicts.
+	check func(*chain.Batch, []T) (deliver func())
+	// urgent, if set, picks the items that somebody waits for while there is no linger. They pass the others, and are checked
+	// again if their worker seems to have lost its processor. Then check must change nothing, and only one result is delivered.
 	urgent  func(T) bool
 	wake    chan struct{}
 	started time.Time
@@ -40,7 +47,9 @@ type batcher[T any] struct {
 	queue      []waiting[T]
 	signatures int
 	pace       health.Meter
-	running    []stint
+	running    []job[T]
+	// quickest is the least time that a signature has lately taken, or 0.
+	quickest time.Duration
 }
 
 type waiting[T any] struct {
@@ -52,16 +61,21 @@ type waiting[T any] struct {
 type job[T any] struct {
 	items      []T
 	signatures int
-	stint
+	*stint
 }
 
 // A worker takes one job at a time.
 type worker[T any] chan job[T]
 
 // A stint is when a batch was taken, and when the oldest work then waiting had arrived.
-type stint struct{ takenAt, since time.Time }
+type stint struct {
+	takenAt, since time.Time
+	// repeats counts the other workers that have been given it since, and triedAt is when the latest was.
+	repeats int
+	triedAt time.Time
+}
 
-func newBatcher[T any](limit int, linger time.Duration, check func(*chain.Batch, []T)) *batcher[T] {
+func newBatcher[T any](limit int, linger time.Duration, check func(*chain.Batch, []T) func()) *batcher[T] {
 	b := &batcher[T]{workers: max(runtime.GOMAXPROCS(0)-1, 1), limit: limit, check: check, wake: make(chan struct{}, 1), started: time.Now()}
 	b.pace = health.Meter{Memory: paceMemory, Sample: 2 * fullBatch}
 	b.linger.Store(int64(linger))
@@ -118,14 +132,14 @@ func (b *batcher[T]) soberPace() health.Meter {
 	pace := b.pace
 	if float64(b.signatures) > pace.Basis() {
 		for _, running := range b.running {
-			b.charge(&pace, running, 0)
+			b.charge(&pace, running.stint, 0)
 		}
 	}
 	return pace
 }
 
 // charge tells a meter of one worker's stint so far.
-func (b *batcher[T]) charge(pace *health.Meter, s stint, signatures int) {
+func (b *batcher[T]) charge(pace *health.Meter, s *stint, signatures int) {
 	pace.Add(time.Since(b.started), time.Since(s.takenAt)/time.Duration(b.workers), signatures)
 }
 
@@ -147,8 +161,8 @@ func (b *batcher[T]) run(ctx context.Context) {
 	var idle []worker[T]
 	var express worker[T]
 	others := b.workers
-	if b.urgent != nil && b.workers > 1 {
-		express, others = start(false), others-1
+	if b.urgent != nil {
+		express, others = start(false), max(others-1, 1)
 	}
 	for range others {
 		idle = append(idle, start(b.urgent != nil))
@@ -193,8 +207,9 @@ func (b *batcher[T]) work(ctx context.Context, lowly bool, jobs chan job[T], fin
 	for {
 		select {
 		case job := <-jobs:
-			b.check(&batch, job.items)
-			b.finish(job)
+			if deliver := b.check(&batch, job.items); b.finish(job) {
+				deliver()
+			}
 			finished()
 		case <-ctx.Done():
 			return
@@ -202,29 +217,49 @@ func (b *batcher[T]) work(ctx context.Context, lowly bool, jobs chan job[T], fin
 	}
 }
 
-func (b *batcher[T]) finish(done job[T]) {
+// finish reports whether the worker is the first to be done with its job.
+func (b *batcher[T]) finish(done job[T]) (first bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.charge(&b.pace, done.stint, done.signatures)
-	i := slices.Index(b.running, done.stint)
+	i := slices.IndexFunc(b.running, func(j job[T]) bool { return j.stint == done.stint })
+	if i < 0 {
+		return false
+	}
 	b.running = slices.Delete(b.running, i, i+1)
+	b.charge(&b.pace, done.stint, done.signatures)
+	each := time.Since(done.takenAt) / time.Duration(max(done.signatures, 1))
+	b.quickest = min(each, cmp.Or(b.quickest, each)*17/16+leastRise)
+	return true
 }
 
-// take returns a share of the queue for the express worker or another idle one, or how long to wait for one.
+// take returns a job for the express worker or another idle one, or how long to wait for one.
 func (b *batcher[T]) take(idle int, express bool) (next job[T], forExpress bool, wait time.Duration) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if len(b.queue) == 0 || idle == 0 && !express {
+	if idle == 0 && !express {
 		return next, false, time.Hour
 	}
-	linger, share, shallow := time.Duration(b.linger.Load()), fullBatch, b.signatures < shallowQueue
-	if wait = linger - time.Since(b.queue[0].since); wait > 0 && b.signatures < fullBatch {
+	if next, forExpress, wait = b.share(idle, express); next.items != nil {
+		now := time.Now()
+		next.takenAt, next.triedAt, b.running = now, now, append(b.running, next)
+		return next, forExpress, 0
+	}
+	next, untilOverdue := b.overdue()
+	return next, express && next.items != nil, min(wait, untilOverdue)
+}
+
+// share takes a job out of the queue, or returns how long to wait for one.
+func (b *batcher[T]) share(idle int, express bool) (next job[T], forExpress bool, wait time.Duration) {
+	if len(b.queue) == 0 {
+		return next, false, time.Hour
+	}
+	linger, share, shallow, since := time.Duration(b.linger.Load()), fullBatch, b.signatures < shallowQueue, b.queue[0].since
+	if wait = linger - time.Since(since); wait > 0 && b.signatures < fullBatch {
 		return next, false, wait
 	}
 	if linger == 0 { // someone waits for the answer
 		share = min(max(b.signatures/(idle+1), leastShare), fullBatch)
 	}
-	next.since, next.takenAt = b.queue[0].since, time.Now()
 	if b.urgent != nil && linger == 0 {
 		b.move(&next, share, b.urgent)
 	}
@@ -234,8 +269,27 @@ func (b *batcher[T]) take(idle int, express bool) (next job[T], forExpress bool,
 	if next.items == nil {
 		b.move(&next, share, func(T) bool { return true })
 	}
-	b.running = append(b.running, next.stint)
+	next.stint = &stint{since: since}
 	return next, forExpress, 0
+}
+
+// overdue returns an urgent job whose worker should long have finished, or how long it is until there may be one.
+func (b *batcher[T]) overdue() (again job[T], wait time.Duration) {
+	if wait = time.Hour; b.urgent == nil || b.linger.Load() > 0 || b.quickest == 0 {
+		return again, wait
+	}
+	for _, j := range b.running {
+		if j.repeats+1 == mostAttempts || !slices.ContainsFunc(j.items, b.urgent) {
+			continue
+		}
+		left := leastPatience + 2*time.Duration(j.signatures)*b.quickest - time.Since(j.triedAt)
+		if left <= 0 {
+			j.repeats, j.triedAt = j.repeats+1, time.Now()
+			return j, 0
+		}
+		wait = min(wait, left)
+	}
+	return again, wait
 }
 
 // move fills a job with the oldest of the chosen items.

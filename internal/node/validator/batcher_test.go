@@ -1,10 +1,14 @@
 package validator
 
 import (
+	"context"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"kestrel/chain"
 )
 
 func TestUrgentWorkPassesTheQueueAndTheRestKeepsItsOrder(t *testing.T) {
@@ -69,4 +73,36 @@ func TestAnUnfinishedBatchLeavesThePaceAloneWhileLittleWaits(t *testing.T) {
 			t.Errorf("the backlog of one batch went from %v to %v", before, b.backlog())
 		}
 	})
+}
+
+// A shared host has stopped the processor of the worker that takes the second batch.
+func TestABatchThatIsAwaitedIsCheckedAgainIfItsWorkerHasStopped(t *testing.T) {
+	const usual, stop = time.Millisecond, 50 * time.Millisecond
+	for _, c := range []struct {
+		name          string
+		linger        time.Duration
+		urgent, again bool
+	}{{"awaited", 0, true, true}, {"not awaited", 0, false, false}, {"in no hurry", time.Nanosecond, true, false}} {
+		synctest.Test(t, func(t *testing.T) {
+			var checks atomic.Int32
+			delivered := make(chan time.Time, 3)
+			b := newBatcher(1<<20, c.linger, func(*chain.Batch, []int) func() {
+				if time.Sleep(usual); checks.Add(1) == 2 {
+					time.Sleep(stop)
+				}
+				return func() { delivered <- time.Now() }
+			})
+			b.workers, b.urgent = 1, func(int) bool { return c.urgent }
+			ctx, end := context.WithCancel(t.Context())
+			defer end()
+			go b.run(ctx)
+			b.add(0, fullBatch)
+			began := <-delivered
+			b.add(1, fullBatch)
+			took := (<-delivered).Sub(began)
+			if time.Sleep(time.Second); (took < stop) != c.again || (checks.Load() == 3) != c.again || len(delivered) > 0 || b.backlog() > 0 {
+				t.Errorf("%s: it took %v, with %d checks in all, %d more results and a backlog of %v", c.name, took, checks.Load(), len(delivered), b.backlog())
+			}
+		})
+	}
 }

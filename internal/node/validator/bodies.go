@@ -148,19 +148,14 @@ func latestMarks(partial *chain.Partial) *[chain.MaxValidators]chain.Mark {
 	return marks
 }
 
-func (b *bodies) verify(batch *chain.Batch, arrived []body) {
+// verify changes nothing until its result is called, since another worker may be checking the same sub-blocks.
+func (b *bodies) verify(batch *chain.Batch, arrived []body) (deliver func()) {
 	// A healed link delivers seconds of sub-blocks that the chain has long since passed.
 	view := b.node.currentView()
-	arrived = slices.DeleteFunc(arrived, func(sub body) bool {
-		needed := view.Needs(sub.SubBlock)
-		if !needed {
-			b.dequeue(sub.SubBlock, false)
-		}
-		return !needed
-	})
-	subs := make([]*chain.SubBlock, len(arrived))
-	for i := range arrived {
-		subs[i] = arrived[i].SubBlock
+	fresh := slices.DeleteFunc(slices.Clone(arrived), func(sub body) bool { return !view.Needs(sub.SubBlock) })
+	subs := make([]*chain.SubBlock, len(fresh))
+	for i := range fresh {
+		subs[i] = fresh[i].SubBlock
 	}
 	network := b.node.replica.Network()
 	good, bad := lane.VerifySubBlocks(network, batch, subs)
@@ -168,28 +163,30 @@ func (b *bodies) verify(batch *chain.Batch, arrived []body) {
 		good[i] = good[i].Prepare(b.node.replica)
 	}
 	forged, unsigned := lane.VerifyOwners(network, bad)
-	for _, sub := range unsigned {
-		culprit := arrived[slices.Index(subs, sub)].from
+	return func() {
+		for _, sub := range arrived {
+			if !view.Needs(sub.SubBlock) {
+				b.dequeue(sub.SubBlock, false)
+			} else if trace := b.node.Trace; trace != nil {
+				trace(monitor.Checked, sub.Lane, sub.Mark.Number, b.node.steady()-sub.arrived)
+			}
+		}
 		b.node.post(func() {
-			b.node.core.Reject(culprit, fmt.Errorf("%w in a sub-block of lane %d", chain.ErrSignature, sub.Lane))
-			b.dequeue(sub, false)
+			for _, sub := range unsigned {
+				b.node.core.Reject(fresh[slices.Index(subs, sub)].from, fmt.Errorf("%w in a sub-block of lane %d", chain.ErrSignature, sub.Lane))
+				b.dequeue(sub, false)
+			}
+			for _, sub := range fresh {
+				if sub.stamp != nil && !slices.Contains(bad, sub.SubBlock) {
+					b.node.core.Receive(sub.from, sub.stamp, sub.arrived)
+				}
+			}
+			for _, sub := range forged {
+				b.dequeue(sub.SubBlock(), b.node.core.AddForged(sub))
+			}
+			for _, sub := range good {
+				b.dequeue(sub.SubBlock(), b.node.core.AddSubBlock(sub))
+			}
 		})
 	}
-	if trace := b.node.Trace; trace != nil {
-		for _, sub := range arrived {
-			trace(monitor.Checked, sub.Lane, sub.Mark.Number, b.node.steady()-sub.arrived)
-		}
-	}
-	stamped := slices.DeleteFunc(slices.Clone(arrived), func(sub body) bool { return sub.stamp == nil || slices.Contains(bad, sub.SubBlock) })
-	b.node.post(func() {
-		for _, sub := range stamped {
-			b.node.core.Receive(sub.from, sub.stamp, sub.arrived)
-		}
-		for _, sub := range forged {
-			b.dequeue(sub.SubBlock(), b.node.core.AddForged(sub))
-		}
-		for _, sub := range good {
-			b.dequeue(sub.SubBlock(), b.node.core.AddSubBlock(sub))
-		}
-	})
 }

@@ -33,7 +33,7 @@ func TestALapsedSubBlockIsForgottenUnchecked(t *testing.T) {
 		t.Fatal("it was not queued, although it had not lapsed")
 	}
 	n.latest.Store(&publication{view: consensus.View{Lapsed: 10}})
-	b.verify(new(chain.Batch), []body{{SubBlock: sub, from: 1}})
+	b.verify(new(chain.Batch), []body{{SubBlock: sub, from: 1}})()
 	(<-n.events)()
 	if b.holds(sub.Lane, sub.Mark) {
 		t.Error("it still counts as being checked, so nobody would ask for its mark again")

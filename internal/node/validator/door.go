@@ -45,9 +45,16 @@ func paymentsOf(callers []admission.Caller) []*chain.Payment {
 	return payments
 }
 
-func (d *door) verify(batch *chain.Batch, callers []admission.Caller) {
-	payments, signed := paymentsOf(callers), callers[:0]
-	for i, good := range lane.VerifyPayments(batch, payments) {
+func (d *door) verify(batch *chain.Batch, callers []admission.Caller) (deliver func()) {
+	payments := paymentsOf(callers)
+	verdicts := lane.VerifyPayments(batch, payments)
+	return func() { d.letIn(callers, payments, verdicts) }
+}
+
+// letIn takes each caller's payment, which may now have a hint, and whether that is signed.
+func (d *door) letIn(callers []admission.Caller, payments []*chain.Payment, verdicts []bool) {
+	signed := callers[:0]
+	for i, good := range verdicts {
 		if callers[i].Payment = payments[i]; !good {
 			d.Answer(callers[i], admission.Answer{Refusal: api.Refusef(api.CodeBadSignature, "the payer did not sign this payment")})
 		} else if refusal := d.node.refuseRestricted(payments[i]); refusal != nil {

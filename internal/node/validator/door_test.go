@@ -125,12 +125,12 @@ func TestTheHintThatTheDoorFindsReachesThePeers(t *testing.T) {
 		defer func() { stop(); must(0, <-ended) }()
 		others.pay(1, 0)
 		peer.events <- func() {
-			peer.bodies.check = func(batch *chain.Batch, arrived []body) {
+			peer.bodies.check = func(batch *chain.Batch, arrived []body) func() {
 				select {
 				case arrivals <- arrived[0]:
 				default:
 				}
-				peer.bodies.verify(batch, arrived)
+				return peer.bodies.verify(batch, arrived)
 			}
 			close(watching)
 		}
