@@ -20,7 +20,7 @@ const (
 	fullBatch  = 512
 	leastShare = 96
 	// shallowQueue is so few signatures that they are no backlog.
-	shallowQueue = 256
+	shallowQueue = 2 * fullBatch
 	hiccup       = 40 * time.Millisecond
 	paceMemory   = 150 * time.Millisecond
 	// A batch is overdue after leastPatience and twice its time at the best recent pace. It goes to at most mostAttempts workers.
@@ -65,7 +65,10 @@ type job[T any] struct {
 }
 
 // A worker takes one job at a time.
-type worker[T any] chan job[T]
+type worker[T any] struct {
+	crew *crew[T]
+	jobs chan job[T]
+}
 
 // A stint is when a batch was taken, and when the oldest work then waiting had arrived.
 type stint struct {
@@ -145,50 +148,34 @@ func (b *batcher[T]) charge(pace *health.Meter, s *stint, signatures int) {
 
 // run hands batches to the workers.
 //
-// If some items can be urgent, the workers give way to all other threads, but for one. That
-// express worker takes what is urgent, or all while there is little. So a backlog waits
-// for spare processors, and yet a busy neighbour cannot hold up the chain.
+// If some items can be urgent, a backlog goes to lowly workers, which give way to all other threads. One express worker
+// then takes what is urgent. So a backlog waits for spare processors, and yet a busy neighbour cannot hold up the chain.
+// Without a backlog all workers are express. A lowly one has its own thread, and on a shared host waking that can take milliseconds.
 func (b *batcher[T]) run(ctx context.Context) {
 	var workers sync.WaitGroup
 	defer workers.Wait()
-	finished := make(chan worker[T], b.workers)
-	start := func(lowly bool) worker[T] {
-		w := make(worker[T], 1)
-		workers.Go(func() { b.work(ctx, lowly, w, func() { finished <- w }) })
-		return w
-	}
-	// A worker that has finished is used before one that has slept, whose caches are cold.
-	var idle []worker[T]
-	var express worker[T]
-	others := b.workers
+	// Beside the first express worker, so many may be busy.
+	others := b.workers - 1
 	if b.urgent != nil {
-		express, others = start(false), max(others-1, 1)
+		others = max(others, 1)
 	}
-	for range others {
-		idle = append(idle, start(b.urgent != nil))
-	}
+	express, lowly, finished := new(crew[T]), &crew[T]{lowly: true}, make(chan worker[T], others+1)
 	timer := time.NewTimer(time.Hour)
 	defer timer.Stop()
-	for expressIdle := express != nil; ; {
-		next, forExpress, wait := b.take(len(idle), expressIdle)
-		switch {
-		case forExpress:
-			express <- next
-			expressIdle = false
-			continue
-		case next.items != nil:
-			idle[len(idle)-1] <- next
-			idle = idle[:len(idle)-1]
+	for {
+		next, forExpress, wait := b.take(others-lowly.busy-max(express.busy-1, 0), express.busy == 0)
+		if next.items != nil {
+			c := express
+			if !forExpress {
+				c = lowly
+			}
+			c.give(next, func(w worker[T]) { workers.Go(func() { b.work(ctx, w, finished) }) })
 			continue
 		}
 		timer.Reset(wait)
 		select {
 		case w := <-finished:
-			if w == express {
-				expressIdle = true
-			} else {
-				idle = append(idle, w)
-			}
+			w.crew.busy, w.crew.idle = w.crew.busy-1, append(w.crew.idle, w)
 		case <-b.wake:
 		case <-timer.C:
 		case <-ctx.Done():
@@ -197,8 +184,25 @@ func (b *batcher[T]) run(ctx context.Context) {
 	}
 }
 
-func (b *batcher[T]) work(ctx context.Context, lowly bool, jobs chan job[T], finished func()) {
-	if lowly {
+// A crew is the workers of one priority. It belongs to the goroutine that hands out the jobs.
+type crew[T any] struct {
+	lowly bool
+	busy  int
+	idle  []worker[T]
+}
+
+// give prefers the worker that has finished last, whose caches are warm. If none is idle, it has a new one started.
+func (c *crew[T]) give(next job[T], start func(worker[T])) {
+	if len(c.idle) == 0 {
+		c.idle = append(c.idle, worker[T]{c, make(chan job[T], 1)})
+		start(c.idle[0])
+	}
+	c.idle[len(c.idle)-1].jobs <- next
+	c.busy, c.idle = c.busy+1, c.idle[:len(c.idle)-1]
+}
+
+func (b *batcher[T]) work(ctx context.Context, w worker[T], finished chan<- worker[T]) {
+	if w.crew.lowly {
 		// Signature checks are most of a validator's work, and the part that can wait. When processors
 		// run short, votes, refusals and the stream stay prompt, and the backlog gathers here.
 		priority.Lower()
@@ -206,11 +210,11 @@ func (b *batcher[T]) work(ctx context.Context, lowly bool, jobs chan job[T], fin
 	var batch chain.Batch
 	for {
 		select {
-		case job := <-jobs:
+		case job := <-w.jobs:
 			if deliver := b.check(&batch, job.items); b.finish(job) {
 				deliver()
 			}
-			finished()
+			finished <- w
 		case <-ctx.Done():
 			return
 		}
@@ -232,7 +236,7 @@ func (b *batcher[T]) finish(done job[T]) (first bool) {
 	return true
 }
 
-// take returns a job for the express worker or another idle one, or how long to wait for one.
+// take returns a job, or how long to wait for one. It is told whether the first express worker is idle, and how many others may begin.
 func (b *batcher[T]) take(idle int, express bool) (next job[T], forExpress bool, wait time.Duration) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -245,7 +249,7 @@ func (b *batcher[T]) take(idle int, express bool) (next job[T], forExpress bool,
 		return next, forExpress, 0
 	}
 	next, untilOverdue := b.overdue()
-	return next, express && next.items != nil, min(wait, untilOverdue)
+	return next, next.items != nil, min(wait, untilOverdue)
 }
 
 // share takes a job out of the queue, or returns how long to wait for one.
@@ -263,7 +267,7 @@ func (b *batcher[T]) share(idle int, express bool) (next job[T], forExpress bool
 	if b.urgent != nil && linger == 0 {
 		b.move(&next, share, b.urgent)
 	}
-	if forExpress = express && (shallow || next.items != nil); !forExpress && idle == 0 {
+	if forExpress = shallow || b.urgent == nil || express && next.items != nil; !forExpress && idle == 0 {
 		return next, false, time.Hour
 	}
 	if next.items == nil {

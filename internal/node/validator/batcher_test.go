@@ -30,7 +30,7 @@ func TestTheExpressWorkerTakesWhatIsUrgentOrLittleAndLeavesABacklog(t *testing.T
 	for _, c := range []struct {
 		signatures     int
 		urgent, wanted bool
-	}{{1, false, true}, {fullBatch, true, true}, {fullBatch, false, false}} {
+	}{{1, false, true}, {fullBatch, false, true}, {2 * fullBatch, true, true}, {2 * fullBatch, false, false}} {
 		b := newBatcher[bool](1<<20, 0, nil)
 		b.urgent = func(item bool) bool { return item }
 		b.add(c.urgent, c.signatures)
@@ -105,4 +105,31 @@ func TestABatchThatIsAwaitedIsCheckedAgainIfItsWorkerHasStopped(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestOnlyABacklogGoesToLowlyWorkersAndOneProcessorIsLeftOver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var checking atomic.Int32
+		ctx, end := context.WithCancel(t.Context())
+		defer end()
+		b := newBatcher(1<<20, time.Second, func(*chain.Batch, []int) func() {
+			checking.Add(1)
+			<-ctx.Done()
+			return func() {}
+		})
+		b.workers, b.urgent = 3, func(int) bool { return false }
+		go b.run(ctx)
+		for item := range 5 {
+			b.add(item, fullBatch)
+			synctest.Wait()
+		}
+		if checking.Load() != 3 {
+			t.Errorf("%d batches are being checked at once", checking.Load())
+		}
+		for _, wanted := range []bool{false, true} {
+			if _, forExpress, _ := b.take(1, false); forExpress != wanted {
+				t.Errorf("with %d signatures left, express is %v", b.signatures, forExpress)
+			}
+		}
+	})
 }
