@@ -66,7 +66,13 @@ func (t Details) Append(b []byte) []byte {
 }
 
 // Read reads what Append wrote.
-func (t *Details) Read(d *Decoder) { t.set(d, string(takeDetails(d))) }
+func (t *Details) Read(d *Decoder) {
+	if d.texts != nil {
+		t.ReadInto(d, d.texts)
+	} else {
+		t.set(d, string(takeDetails(d)))
+	}
+}
 
 // ReadInto is Read for many details that are dropped together. They share the memory of texts, which spares the collector as many objects.
 func (t *Details) ReadInto(d *Decoder, texts *strings.Builder) {

@@ -47,8 +47,15 @@ func SizeLimit(encoded []byte) int {
 
 // Digest returns what the payer signs.
 func (p *Payment) Digest() Hash {
-	var send [9]byte
-	return TagPayment.Sum(p.ID[:], be.AppendUint64(append(send[:0], byte(p.Lane)), p.Nonce), p.termsBeyondID())
+	var send [sendSize]byte
+	return TagPayment.Sum(p.ID[:], p.appendSend(send[:0]), p.termsBeyondID())
+}
+
+const sendSize = 1 + 8
+
+// appendSend appends what tells the payment from others for the same purchase.
+func (p *Payment) appendSend(b []byte) []byte {
+	return be.AppendUint64(append(b, byte(p.Lane)), p.Nonce)
 }
 
 // Verify checks the payer's signature, and a refund's evidence.
@@ -121,5 +128,7 @@ func (p *Payment) readBody(d *Decoder) {
 		scheme.readBody(d, p)
 	}
 	p.readEvidence(d)
-	d.Require(named == p.HasSigner(), "an account is named that needs no naming")
+	d.Require(named == p.HasSigner(), needlessName)
 }
+
+const needlessName = "an account is named that needs no naming"

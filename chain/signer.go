@@ -35,11 +35,16 @@ func (p *Payment) nameSigner(key Address) {
 
 // identify sets the payer, the signer and the id. A scheme calls it once it has read the key and the terms.
 func (p *Payment) identify(key Address) {
+	p.nameParties(key)
+	p.ID = p.Purchase.ID(p.Chain)
+}
+
+// nameParties is identify without the id.
+func (p *Payment) nameParties(key Address) {
 	if p.Payer == (Address{}) {
 		p.Payer = key
 	}
 	p.nameSigner(key)
-	p.ID = p.Purchase.ID(p.Chain)
 }
 
 // Admissible returns why no state could allow the payment in a version of the protocol, or nil.

@@ -79,11 +79,24 @@ func (s *SubBlock) Sign(key PrivateKey) {
 	s.encoded = append(unsigned, s.Signature[:]...)
 }
 
-// AddTo puts the owner's signature and every payer's in a batch.
+// AddTo puts the owner's signature and every payer's in a batch. It computes the usual payments' digests together.
 func (s *SubBlock) AddTo(batch *Batch, owner PublicKey) {
 	batch.Add(owner, s.ID, s.Signature)
+	batch.signatures = slices.Grow(batch.signatures, len(s.Payments)) // They must not move until their digests are in place.
+	sums, others := NewSums(), make([]*Payment, 0, 16)
 	for i := range s.Payments {
-		s.Payments[i].AddTo(batch)
+		p := &s.Payments[i]
+		if p.Scheme() != &ed25519Scheme || p.hasEvidence() {
+			others = append(others, p)
+			continue
+		}
+		batch.Add(p.Key, Hash{}, p.Signature)
+		var send [sendSize]byte
+		sums.Sum((*Hash)(&batch.signatures[len(batch.signatures)-1].Digest), TagPayment, p.ID[:], p.appendSend(send[:0]), p.termsBeyondID())
+	}
+	sums.Release()
+	for _, p := range others {
+		p.AddTo(batch)
 	}
 }
 
@@ -100,27 +113,32 @@ func (s *SubBlock) appendUnsigned(b []byte) []byte {
 	return b
 }
 
-// readPayments puts off the hashes of those that an account's first key has signed, as nearly all are, and computes them together.
+// readPayments puts off the hashes of those that an Ed25519 key has signed, as nearly all are, and computes them together.
 func (s *SubBlock) readPayments(d *Decoder) {
-	plain, sums := make([]*Payment, 0, len(s.Payments)), NewSums()
+	usual, sums := make([]*Payment, 0, len(s.Payments)), NewSums()
 	d.gatherTexts(len(s.Payments))
 	for i := range s.Payments {
 		p := &s.Payments[i]
-		if p.Chain, p.Lane = s.Chain, s.Lane; !d.More() || d.rest[0] != ed25519Scheme.code {
+		if p.Chain, p.Lane = s.Chain, s.Lane; !d.More() || d.rest[0]&^forAccount != ed25519Scheme.code {
 			p.readBody(d)
 			continue
 		}
-		d.Uint8()
+		if d.Uint8()&forAccount != 0 {
+			d.Fill(p.Payer[:])
+			d.Require(p.Payer != Address{}, needlessName)
+		}
 		p.readSigned(d)
 		p.readEvidence(d)
 		sums.Sum((*Hash)(&p.ID), TagAddress, p.Key[:]) // The id's place is free until then.
-		plain = append(plain, p)
+		usual = append(usual, p)
 	}
 	sums.Release()
-	for _, p := range plain {
-		p.Payer = Hash(p.ID).address()
+	for _, p := range usual {
+		key := Hash(p.ID).address()
+		d.Require(key != p.Payer, needlessName)
+		p.nameParties(key)
 	}
-	identifyAll(s.Chain, len(plain), func(i int) (*ID, *Purchase) { return &plain[i].ID, &plain[i].Purchase })
+	identifyAll(s.Chain, len(usual), func(i int) (*ID, *Purchase) { return &usual[i].ID, &usual[i].Purchase })
 }
 
 // Read reads what Append wrote. It checks no signature, and keeps the bytes for Encoded.
