@@ -3,6 +3,7 @@ package replica_test
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"runtime/debug"
@@ -15,6 +16,8 @@ import (
 	"kestrel/internal/state/ledger"
 	"kestrel/internal/state/replica"
 )
+
+var incrementEvery = flag.Int("increments", 10_000, "after how many payments BenchmarkLaterAccounts saves an increment, or 0")
 
 func laterAddress(i int) chain.Address {
 	digest := sha256.Sum256(binary.BigEndian.AppendUint64(nil, uint64(i)))
@@ -35,7 +38,7 @@ func crowdedLedger(network *chaintest.Network, accounts int) *ledger.Ledger {
 }
 
 // BenchmarkLaterAccounts saves a ledger of later accounts, and opens it again. It then executes half a minute of 100,000 payments a second between
-// evenly drawn accounts, opens it with those to replay, and saves the next checkpoint. The largest needs 40 GB of memory. Run it with -benchtime 1x.
+// evenly drawn accounts, opens it again, and saves the next checkpoint. The largest needs 40 GB of memory. Run it with -benchtime 1x.
 func BenchmarkLaterAccounts(b *testing.B) {
 	for _, accounts := range []int{3_000_000, 30_000_000, 100_000_000, 300_000_000} {
 		b.Run(fmt.Sprint(accounts), func(b *testing.B) {
@@ -45,7 +48,7 @@ func BenchmarkLaterAccounts(b *testing.B) {
 				work()
 				b.ReportMetric(time.Since(began).Seconds(), unit)
 			}
-			options := replica.Options{CheckpointEvery: 64, CheckpointPhase: 1, Origin: crowdedLedger(network, accounts), SideBySide: parallel.For}
+			options := replica.Options{CheckpointEvery: 64, CheckpointPhase: 1, IncrementEvery: *incrementEvery, Origin: crowdedLedger(network, accounts), SideBySide: parallel.For}
 			node := network.NewNodeIn(dir, options)
 			timed("s/first-save", func() { node.Finalize(); node.Finalize() })
 			options.Origin = nil
@@ -60,7 +63,10 @@ func BenchmarkLaterAccounts(b *testing.B) {
 				return float64(liveHeap() - before)
 			}
 			b.ReportMetric(reopen("s/open")/float64(accounts), "B/account")
+			cpu, written := cpuTime(), bytesWritten()
 			runBlocks(b, network, node, accounts)
+			b.ReportMetric((cpuTime() - cpu).Seconds(), "cpu-s/run")
+			b.ReportMetric(float64(bytesWritten()-written)/(1<<20), "MiB/run")
 			reopen("s/open-and-replay")
 			defer node.Store.Close()
 			timed("s/next-save", func() {
