@@ -207,10 +207,13 @@ func (r *Writer) layOver(s *savedSnapshot, list []*ledger.SavedIncrement, encode
 		return sn.pieceParts(i, s.manifest.Pieces[i], sn.ownParts(s))
 	}}
 	loaded, err := sn.loadPieces(head, func(l *ledger.Loader, i int) error { return l.AddFrom(overlay, i) })
-	if err == nil {
-		r.startAt(loaded, certified, head)
+	if err != nil {
+		return err
 	}
-	return err
+	r.startAt(loaded, certified, head)
+	sn.payments = int(r.PaymentsBetween(s.seq()+1, head.closing().Seq)) // They count towards the next checkpoint, like those that are replayed.
+	r.markBase()
+	return nil
 }
 
 // UnusableIncrements says why Open has had to replay instead, or returns nil.
