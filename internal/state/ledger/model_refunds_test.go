@@ -13,11 +13,21 @@ type refundTrail struct {
 	originals, refunds []chain.Receipt
 	// peaks stand for the chain's ancestors.
 	peaks []chain.Hash
+	// missed lists the hashes that a payment of this partial block has not found among them. All of its payments have one past, so those stay out.
+	missed []chain.Hash
+}
+
+func (r *refundTrail) inPast(hash chain.Hash) bool {
+	found := slices.Contains(r.peaks, hash)
+	if !found {
+		r.missed = append(r.missed, hash)
+	}
+	return found
 }
 
 // branch returns a trail that can grow without changing this one.
 func (r *refundTrail) branch() refundTrail {
-	return refundTrail{slices.Clip(r.originals), slices.Clip(r.refunds), r.peaks}
+	return refundTrail{slices.Clip(r.originals), slices.Clip(r.refunds), r.peaks, nil}
 }
 
 func (r *refundTrail) note(p *chain.Payment, outcome chain.Outcome) {
@@ -67,7 +77,7 @@ func (r *refundTrail) drawEvidence(t *rapid.T, p *chain.Purchase) (*chain.Refund
 	evidence := r.evidence(original, p.Payer, book, max(len(r.refunds)-rapid.SampledFrom([]int{0, 0, 0, 2}).Draw(t, "behind"), 0))
 	if seq := rapid.SampledFrom([]uint64{0, 1, 1, 2}).Draw(t, "proof"); seq > 0 {
 		var peak chain.Hash
-		if evidence.Paid, peak = proofOf(original, seq); seq == 1 {
+		if evidence.Paid, peak = proofOf(original, seq); seq == 1 && !slices.Contains(r.missed, peak) {
 			r.peaks = append(slices.Clip(r.peaks), peak)
 		}
 	}

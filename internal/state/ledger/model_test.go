@@ -65,8 +65,7 @@ func (m *model) accounts() (all []chain.Account) {
 
 func (m *model) execute(p *chain.Payment, index int) (chain.Outcome, chain.Reason) {
 	settled := func(id chain.ID) bool { return m.used[id] }
-	inPast := func(hash chain.Hash) bool { return slices.Contains(m.trail.peaks, hash) }
-	effect := m.Decide(p, reference.Context{Seq: m.seq, Slot: m.slot, Protocol: m.version, GuardedFrom: m.guarded, Settled: settled(p.ID), HasSettled: settled, InPast: inPast})
+	effect := m.Decide(p, reference.Context{Seq: m.seq, Slot: m.slot, Protocol: m.version, GuardedFrom: m.guarded, Settled: settled(p.ID), HasSettled: settled, InPast: m.trail.inPast})
 	m.trail.note(p, effect.Outcome)
 	m.noteHold(p, effect.Outcome)
 	m.Apply(&effect)
