@@ -64,6 +64,7 @@ func (t *placeTable) reserve(items int) {
 	}
 	old := t.cells
 	t.cells = make([]uint64, cellsFor(items))
+	clear(t.cells) // A page that is read first costs two faults.
 	t.putAll(old)
 }
 

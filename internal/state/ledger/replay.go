@@ -129,7 +129,7 @@ func (m *replayMemory) makeRoom(settled []Settlement) {
 	}
 	for expiry, n := range adding {
 		if s := m.secondOf(expiry); !s.hasRoomFor(n) {
-			m.grow(s, n)
+			m.grow(s, n, m.seconds[expiry-1])
 			moved = true
 		}
 	}
@@ -139,7 +139,8 @@ func (m *replayMemory) makeRoom(settled []Settlement) {
 }
 
 // grow makes room for n more in a bucket. It takes the memory of a forgotten one, unless that would mostly be wasted.
-func (m *replayMemory) grow(s *second, n int) {
+// Failing that, it leaps to the size of the bucket before, which may be nil.
+func (m *replayMemory) grow(s *second, n int, before *second) {
 	const longestLeap = 16
 	size := len(s.list) + n
 	for i, spare := range m.spares {
@@ -152,7 +153,11 @@ func (m *replayMemory) grow(s *second, n int) {
 	}
 	old := s.places
 	s.places = placeTable{} // Look-ups that still have the old list must not meet places beyond it.
-	s.reserve(n + size/2)
+	room := size + size/2
+	if before != nil && len(before.list) > size {
+		room = max(room, min(len(before.list)+len(before.list)/8, longestLeap*size))
+	}
+	s.reserve(room - len(s.list))
 	s.places.putAll(old.cells)
 }
 
