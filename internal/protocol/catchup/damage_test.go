@@ -38,3 +38,21 @@ func TestHistoryIsServedPastADamagedRowInWhicheverFormIsSound(t *testing.T) {
 		_ = node.Store.Close()
 	}
 }
+
+func TestOnlyTheSoundBeginningOfALargeWholeIsReadForABriefRun(t *testing.T) {
+	network := chaintest.NewNetwork(1, 2, 1000)
+	node := network.NewNode(replica.Options{})
+	whole := node.Seal(true, nil, network.Signed(network.Openings(0, leastBrowsed)...)...)
+	node.LockAt(whole.Seq)
+	source, row, partial := Certified(node.Reader, node.Store), whole.Append(nil), whole.Partial.Append(nil)
+	if got := source.browsePartial(whole.Seq); len(row) <= browsedBytes || got == nil || !bytes.Equal(got.Append(nil), partial) {
+		t.Fatalf("of %d bytes it read %v", len(row), got)
+	}
+	for i := range partial {
+		spoilt := bytes.Clone(row)
+		spoilt[i] ^= 1
+		if node.Store.Put(store.Wholes, whole.Seq, spoilt); source.browsePartial(whole.Seq) != nil {
+			t.Errorf("it did not notice a fault in byte %d", i)
+		}
+	}
+}

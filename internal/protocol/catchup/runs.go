@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"errors"
+	"io"
 	"iter"
 	"slices"
 
@@ -10,6 +11,9 @@ import (
 	"kestrel/internal/state/replica"
 	"kestrel/internal/state/store"
 )
+
+// A whole with leastBrowsed payments is longer than browsedBytes, which hold the list of some 600 sub-blocks.
+const leastBrowsed, browsedBytes = 256, 32 << 10
 
 // A Source reads the certified history on a node's disk, in runs.
 type Source struct {
@@ -98,6 +102,9 @@ func (s *Source) ReadBrief(from uint64, limit int) *StoredHistory {
 func (s *Source) readBrief(seq uint64) []byte {
 	partial, _ := s.replica.Bodies.Bodiless(seq)
 	if partial == nil {
+		partial = s.browsePartial(seq)
+	}
+	if partial == nil {
 		whole, _ := s.store.Get(store.Wholes, seq)
 		if whole == nil {
 			return nil
@@ -106,6 +113,27 @@ func (s *Source) readBrief(seq uint64) []byte {
 		partial.Read(chain.NewDecoder(whole)) // a whole begins with its partial block
 	}
 	return s.withReceipts(partial.Append(nil), &partial.Header)
+}
+
+// browsePartial reads only the beginning of a large whole, which is all that a run in brief needs of it. No checksum
+// covers that, but the lists must fit the header, which has a row of its own. It returns nil unless all is well.
+func (s *Source) browsePartial(seq uint64) *chain.Partial {
+	header, err := s.replica.Header(seq)
+	if err != nil || header.Count < leastBrowsed {
+		return nil
+	}
+	var beginning []byte
+	s.store.Browse(store.Wholes, seq, func(row *io.SectionReader) {
+		beginning = make([]byte, min(row.Size(), browsedBytes))
+		n, _ := row.ReadAt(beginning, 0)
+		beginning = beginning[:n]
+	})
+	partial, d := new(chain.Partial), chain.NewDecoder(beginning)
+	partial.Read(d)
+	if d.Rest(); d.Finish() != nil || partial.Header != *header {
+		return nil
+	}
+	return partial
 }
 
 func (s *Source) readBare(seq uint64) []byte {
