@@ -414,8 +414,8 @@ func (f *Fetcher) recallEarly() {
 func (f *Fetcher) takeHistory(now time.Duration, certificate *chain.Certificate) {
 	run, head := f.uncertified, f.chain.Head()
 	f.strandedAt = now
-	more := f.follows() || (certificate.Seq > head || f.farBehind) && max(f.offers[f.source], f.goal) > certificate.Seq
-	if f.uncertified = nil; more {
+	more := (certificate.Seq > head || f.farBehind) && max(f.offers[f.source], f.goal) > certificate.Seq
+	if f.uncertified = nil; more || f.follows() {
 		f.ask(now, Request{Seq: certificate.Seq + 1, Onward: true})
 	} else {
 		f.endRequest()
