@@ -8,7 +8,7 @@ import (
 // signedDigits is a scalar plus an offset, which has the top bit of each digit. So each digit, less that bit, is signed.
 type signedDigits [5]uint64
 
-// digitWidth returns the bits in a digit that are cheapest for so many signatures.
+// digitWidth returns the bits in a digit that are cheapest for so many signatures. [inBytes] must know each.
 func digitWidth(signatures int) int {
 	switch {
 	case signatures < 56:
@@ -59,6 +59,9 @@ type pippenger struct {
 	ends [256][8]uint32
 	// picks has the rows that each lane adds, in order.
 	picks [][8]uint32
+	// digits and places are room for sorting. For each lane and digit, places has first a count, and then where the next pick goes.
+	digits []uint64
+	places [8][256]uint32
 }
 
 const (
@@ -91,42 +94,76 @@ func (p *pippenger) sum(k *curveKernels, out *point, points *table, scalars []si
 
 // sort fills picks and ends for the eight digits from a bit on, by counting.
 func (p *pippenger) sort(points *table, scalars []signedDigits, bit, width int) {
-	largest := 1 << (width - 1)
-	eightDigits := func(d *signedDigits) uint64 { return d[bit/64]>>(bit%64) | d[bit/64+1]<<(64-bit%64) }
-	mask, shift := uint8(2*largest-1), uint(width&63)
-	var sizes, negative [256]uint8
-	for digit := range 2 * largest {
-		if sizes[digit] = uint8(digit - largest); digit < largest {
-			sizes[digit], negative[digit] = uint8(largest-digit), 1
-		}
-	}
-	ends := &p.ends
-	clear(ends[:largest+1])
+	p.digits = resized(p.digits, len(scalars))
 	for i := range scalars {
-		digits := eightDigits(&scalars[i])
-		for lane := range 8 {
-			ends[sizes[uint8(digits)&mask]][lane]++
-			digits >>= shift
+		p.digits[i] = inBytes(scalars[i][bit/64]>>(bit%64)|scalars[i][bit/64+1]<<(64-bit%64), width)
+	}
+	p.places = [8][256]uint32{}
+	countDigits(&p.places, p.digits)
+	for lane := range 8 {
+		places, end := &p.places[lane], uint32(0)
+		for size := 1 << (width - 1); size >= 0; size-- {
+			if digit := uint8(128 - size<<(8-width)); size > 0 {
+				places[digit], end = end, end+places[digit]
+			}
+			if digit := 128 + size<<(8-width); digit < 256 {
+				places[digit], end = end, end+places[digit]
+			}
+			p.ends[size][lane] = end
 		}
 	}
-	var start [8]uint32
-	for size := largest; size >= 0; size-- {
-		for lane := range 8 {
-			ends[size][lane], start[lane] = start[lane], start[lane]+ends[size][lane]
-		}
+	p.picks = resized(p.picks, len(scalars))
+	placeRows(p.picks, &p.places, p.digits, points)
+}
+
+// inBytes moves eight digits of 4, 6 or 8 bits to the top of a byte each. So 128 is zero, and a lower byte is negative.
+func inBytes(digits uint64, width int) uint64 {
+	switch width {
+	case 4:
+		digits = digits&0xffff | digits&0xffff0000<<16
+		digits = digits&0xff000000ff | digits&0xff000000ff00<<8
+		return (digits&0x000f000f000f000f | digits&0x00f000f000f000f0<<4) << 4
+	case 6:
+		digits = digits&0xffffff | digits&0xffffff000000<<8
+		digits = digits&0xfff00000fff | digits&0xfff00000fff000<<4
+		return (digits&0x003f003f003f003f | digits&0x0fc00fc00fc00fc0<<2) << 2
 	}
-	picks := resized(p.picks, len(scalars))
-	for i := range scalars {
-		digits, row := eightDigits(&scalars[i]), points.rowOf(i)
-		for lane := range 8 {
-			digit := uint8(digits) & mask
-			end := &ends[sizes[digit]][lane]
-			picks[*end][lane] = row ^ uint32(negative[digit])
-			*end++
-			digits >>= shift
-		}
+	return digits
+}
+
+// countDigits and placeRows are apart, and have the lanes written out, so that all their values stay in registers.
+//
+//go:noinline
+func countDigits(counts *[8][256]uint32, digits []uint64) {
+	for _, d := range digits {
+		counts[0][uint8(d)]++
+		counts[1][uint8(d>>8)]++
+		counts[2][uint8(d>>16)]++
+		counts[3][uint8(d>>24)]++
+		counts[4][uint8(d>>32)]++
+		counts[5][uint8(d>>40)]++
+		counts[6][uint8(d>>48)]++
+		counts[7][uint8(d>>56)]++
 	}
-	p.picks = picks
+}
+
+//go:noinline
+func placeRows(picks [][8]uint32, places *[8][256]uint32, digits []uint64, points *table) {
+	for i, d := range digits {
+		negative := points.rowOf(i) ^ 1
+		place := func(lane int, digit uint8) {
+			at := places[lane][digit]
+			places[lane][digit], picks[at][lane] = at+1, negative^uint32(digit>>7)
+		}
+		place(0, uint8(d))
+		place(1, uint8(d>>8))
+		place(2, uint8(d>>16))
+		place(3, uint8(d>>24))
+		place(4, uint8(d>>32))
+		place(5, uint8(d>>40))
+		place(6, uint8(d>>48))
+		place(7, uint8(d>>56))
+	}
 }
 
 // addPicks adds Σ digit × point to each lane of the total.
