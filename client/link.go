@@ -34,7 +34,7 @@ type link struct {
 	final       atomic.Pointer[chain.Anchor]
 	askingFinal singleFlight
 	askingTime  singleFlight
-	// line is held by the first of the purchases that wait out a burst: see awaitRoom.
+	// line is held by the first of the purchases that wait for room: see waitInLine.
 	line  chan struct{}
 	place place
 	// glance is the latest answer to glanceAt, and glancing says that another is awaited.

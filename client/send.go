@@ -41,10 +41,14 @@ func (c *Conn) backedUp(repeat bool) bool {
 	return c.backlog.Room(0, repeat, uptime()) == retry.BackedUp
 }
 
-func (c *Conn) isBusy(repeat bool) bool {
+// room returns what reserve would. Nothing is to be waited for on a connection that has ended.
+func (c *Conn) room(repeat bool) retry.Room {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.err == nil && c.backlog.Room(c.reserved, repeat, uptime()) == retry.Busy
+	if c.err != nil {
+		return retry.Free
+	}
+	return c.backlog.Room(c.reserved, repeat, uptime())
 }
 
 // reserve keeps a place for a send that is still to be signed, if there is room. The caller must then release it.

@@ -64,41 +64,6 @@ func (t *tour) recover(ctx context.Context, err error) error {
 	return nil
 }
 
-// A noRoomError says that a payment was not sent, because its connection had no room.
-type noRoomError retry.Room
-
-func (noRoomError) Error() string { return "the connection has no room for another payment" }
-
-// findRoom is recover for a payment that was not sent.
-func (t *tour) findRoom(ctx context.Context, err noRoomError) error {
-	pause := t.NoRoom(retry.Room(err), uptime(), rand.Float64())
-	if t.nodes.isClosed() {
-		return ErrClosed
-	}
-	if l := t.nodes.openLink(t.Node); l != nil && retry.Room(err) == retry.Busy {
-		l.awaitRoom(ctx, pause, t.Expires, t.Failures > 0)
-	} else {
-		wait.For(ctx, pause)
-	}
-	if ctx.Err() != nil {
-		return errors.Join(ctx.Err(), err)
-	}
-	return nil
-}
-
-// awaitRoom waits until the connection is no longer busy with a burst, or the purchase expires. Only the first in line
-// looks after each pause. If all did, the looks of a large burst would take the processors that its sends need.
-func (l *link) awaitRoom(ctx context.Context, pause, expires time.Duration, repeat bool) {
-	select {
-	case l.line <- struct{}{}:
-		defer func() { <-l.line }()
-	case <-ctx.Done():
-		return
-	}
-	for l.isBusy(repeat) && (expires == 0 || uptime() < expires) && wait.For(ctx, pause) {
-	}
-}
-
 // read runs a query until a node answers it, or all have failed three times.
 func (p *pool) read(ctx context.Context, query func(*link) error) error {
 	t := p.tour()

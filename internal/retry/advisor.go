@@ -151,6 +151,13 @@ func (a *Advisor) forgetSlowness(now time.Duration) {
 	}
 }
 
+// IsQuiet reports whether a node has just said to come back later: see QuietAfterRefusal.
+func (a *Advisor) IsQuiet(now time.Duration) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return now < a.quietUntil
+}
+
 // Answered notes that a node has told its status, and is current.
 func (a *Advisor) Answered(node int) {
 	a.mu.Lock()
