@@ -237,8 +237,8 @@ func (p *AbsenceProof) VerifyRequest(n *Network, r Request) error {
 // Verify returns nil if the claim holds for good in this chain.
 func (p *AbsenceProof) Verify(n *Network, a Absence) error { return p.VerifyBy(n, a, (*Anchor).Verify) }
 
-// VerifyBy is Verify with a function that gives what [Anchor.Verify] does. The proofs about one second share their anchor, so it may remember that.
-func (p *AbsenceProof) VerifyBy(n *Network, a Absence, verifyAnchor func(*Anchor, *Network) (Level, error)) error {
+// VerifyBy is Verify with another way to verify the anchor.
+func (p *AbsenceProof) VerifyBy(n *Network, a Absence, verifyAnchor AnchorVerifier) error {
 	if p.Closed.From == 0 {
 		return fmt.Errorf("%w: it covers no expiry", ErrProof)
 	}

@@ -111,7 +111,12 @@ type RecordProof struct {
 
 // Verify returns the record, and the final block at whose end the ledger had it.
 func (p *RecordProof) Verify(n *Network, key RecordKey) (record Record, block uint64, err error) {
-	level, err := p.Anchor.Verify(n)
+	return p.VerifyBy(n, key, (*Anchor).Verify)
+}
+
+// VerifyBy is Verify with another way to verify the anchor.
+func (p *RecordProof) VerifyBy(n *Network, key RecordKey, verifyAnchor AnchorVerifier) (record Record, block uint64, err error) {
+	level, err := verifyAnchor(&p.Anchor, n)
 	if err != nil {
 		return Record{}, 0, err
 	}

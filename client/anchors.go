@@ -7,7 +7,7 @@ import (
 	"kestrel/chain"
 )
 
-// An anchorCache verifies each anchor once, for all the receipts that share it. Its signatures are most of a receipt's cost.
+// An anchorCache verifies each anchor once, for all the proofs that share it. Its signatures are most of a proof's cost.
 // It is safe for concurrent use.
 type anchorCache struct {
 	mu sync.Mutex
@@ -15,8 +15,11 @@ type anchorCache struct {
 	latest []verifiedAnchor
 }
 
-// mostAnchors is enough for two seconds of partial blocks, at each level.
-const mostAnchors = 64
+// mostAnchors is enough for ten seconds of partial blocks. The proofs of a client that an overload has made late spread over as many.
+const mostAnchors = 256
+
+// mostKeptHeaders is more than an anchor usually has, and bounds what a node can make its client keep.
+const mostKeptHeaders = 32
 
 type verifiedAnchor struct {
 	chain.Anchor
@@ -26,6 +29,9 @@ type verifiedAnchor struct {
 
 // verify is [chain.Anchor.Verify].
 func (c *anchorCache) verify(anchor *chain.Anchor, network *chain.Network) (chain.Level, error) {
+	if len(anchor.Headers) > mostKeptHeaders {
+		return anchor.Verify(network)
+	}
 	return c.find(anchor, network)()
 }
 

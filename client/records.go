@@ -86,7 +86,7 @@ func (v *verifier) checkRecord(key chain.RecordKey, claim *api.Records) error {
 	if claim.Proof == nil {
 		return fmt.Errorf("%w: the node gave none", chain.ErrProof)
 	}
-	record, block, err := claim.Proof.Verify(v.network(), key)
+	record, block, err := claim.Proof.VerifyBy(v.network(), key, v.anchors.verify)
 	if err != nil {
 		return err
 	}

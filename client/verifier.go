@@ -273,7 +273,7 @@ func (v *verifier) checkBalance(account chain.Address, claim *api.Balance) error
 	if claim.Proof == nil {
 		return fmt.Errorf("%w: the node gave none", chain.ErrProof)
 	}
-	amount, block, err := claim.Proof.Verify(v.network(), account)
+	amount, block, err := claim.Proof.VerifyBy(v.network(), account, v.anchors.verify)
 	if err != nil {
 		return err
 	}

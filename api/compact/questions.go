@@ -20,6 +20,7 @@ const (
 	askPayment = iota + 1
 	askAbsence
 	askRequest
+	askAbsenceInText
 )
 
 // The options of a question about a payment.
@@ -39,7 +40,7 @@ type Question struct {
 	Method string
 	// Payment is set for api.MethodPayment. For api.MethodAbsence it has only the purchase's ID.
 	Payment api.PaymentParams
-	// Params is the JSON for api.MethodRequest. It is part of the message that was read.
+	// Params, if not nil, is the JSON of a question about a request. It is part of the message that was read.
 	Params []byte
 }
 
@@ -52,23 +53,31 @@ func NewQuestion(method string, params any) (q Question, ok bool) {
 		rare := p.Transaction != chain.Hash{} || p.NotBefore != 0 || p.AfterEnd
 		return q, method == api.MethodPayment && !rare && p.Wait <= chain.Final && p.TimeoutMS >= 0 && p.TimeoutMS <= math.MaxInt32 && len(p.Cursor) <= longestText
 	case api.AbsenceParams:
+		if p.Request != nil || p.AfterEnd {
+			return questionInText(api.MethodAbsence, method, params)
+		}
 		q.Payment.ID = p.ID
-		return q, method == api.MethodAbsence && p.Request == nil && !p.AfterEnd
+		return q, method == api.MethodAbsence
 	case api.RequestParams:
-		var err error
-		q.Params, err = json.Marshal(p)
-		return q, method == api.MethodRequest && err == nil && len(q.Params) <= longestText
+		return questionInText(api.MethodRequest, method, params)
 	}
 	return q, false
+}
+
+func questionInText(wanted, method string, params any) (Question, bool) {
+	text, err := json.Marshal(params)
+	return Question{Method: method, Params: text}, method == wanted && err == nil && len(text) <= longestText
 }
 
 // Append appends the record of a question that NewQuestion has made.
 func (q *Question) Append(b []byte) []byte {
 	b, p := appendNumbers(b, questionHead, q.ID), &q.Payment
-	switch q.Method {
-	case api.MethodAbsence:
+	switch {
+	case q.Method == api.MethodAbsence && q.Params == nil:
 		return append(append(b, askAbsence), p.ID[:]...)
-	case api.MethodRequest:
+	case q.Method == api.MethodAbsence:
+		return appendSized(append(b, askAbsenceInText), q.Params)
+	case q.Method == api.MethodRequest:
 		return appendSized(append(b, askRequest), q.Params)
 	}
 	options := flag(p.Proof, wantsProof) | flag(p.WhileStale, whileStale) | flag(p.IgnoreParents, ignoresParents)
@@ -85,6 +94,8 @@ func (q *Question) read(d *chain.Decoder) {
 		d.Fill(p.ID[:])
 	case askRequest:
 		q.Method, q.Params = api.MethodRequest, takeText(d)
+	case askAbsenceInText:
+		q.Method, q.Params = api.MethodAbsence, takeText(d)
 	case askPayment:
 		d.Fill(p.ID[:])
 		options, wait, lastSlot, timeout := d.Uint8(), chain.Level(d.Uint8()), d.Uvarint(), d.Uvarint()

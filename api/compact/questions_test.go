@@ -3,6 +3,7 @@ package compact
 import (
 	"bytes"
 	"reflect"
+	"strings"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -51,7 +52,7 @@ func TestAQuestionWithAnOptionThatNoRecordHasDoesNotFit(t *testing.T) {
 			api.PaymentParams{Transaction: chain.Hash{1}}, api.PaymentParams{NotBefore: 1}, api.PaymentParams{AfterEnd: true},
 			api.PaymentParams{Wait: chain.Sealed}, api.PaymentParams{TimeoutMS: -1}, api.AbsenceParams{}, nil,
 		},
-		api.MethodAbsence: {api.AbsenceParams{AfterEnd: true}, api.AbsenceParams{Request: new(chain.Request)}, api.PaymentParams{}},
+		api.MethodAbsence: {api.AbsenceParams{Request: &chain.Request{Reference: strings.Repeat("x", longestText)}}, api.RequestParams{}, api.PaymentParams{}},
 	} {
 		for _, params := range all {
 			if _, fits := NewQuestion(method, params); fits {

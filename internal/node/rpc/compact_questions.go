@@ -14,10 +14,10 @@ func (s *server) askInRecord(q *compact.Question, from *origin) bool {
 		return false
 	}
 	c := &call{origin: from, server: s, inRecord: true, number: q.ID, request: request{ID: compactID, Method: q.Method}}
-	switch q.Method {
-	case api.MethodPayment:
+	switch {
+	case q.Method == api.MethodPayment:
 		c.parsed = new(q.Payment)
-	case api.MethodAbsence:
+	case q.Method == api.MethodAbsence && q.Params == nil:
 		c.parsed = &api.AbsenceParams{ID: q.Payment.ID}
 	default:
 		c.Params = jsontext.Value(q.Params)

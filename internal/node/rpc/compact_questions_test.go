@@ -40,13 +40,13 @@ func TestACompactQuestionGetsTheSameAnswerAsOneInJSON(t *testing.T) {
 		for _, stale := range []bool{false, true} {
 			m.node.SetHealth(true, stale)
 			for i, o := range m.orders {
+				count(api.MethodAbsence, (o.Request == nil || !o.Request.IsLasting()) && sameInBothEncodings[api.Absence](m, text, api.MethodAbsence, o.AbsenceParams))
 				if o.Request != nil {
 					count(api.MethodRequest, sameInBothEncodings[api.Payment](m, text, api.MethodRequest, api.RequestParams{Request: *o.Request, Proof: true}))
 					continue
 				}
 				question := api.PaymentParams{ID: o.ID, Proof: i%3 > 0, Wait: chain.Level(i % 4), TimeoutMS: 1, LastSlot: chain.Slot(i % 2)}
 				count(api.MethodPayment, sameInBothEncodings[api.Payment](m, text, api.MethodPayment, question))
-				count(api.MethodAbsence, sameInBothEncodings[api.Absence](m, text, api.MethodAbsence, o.AbsenceParams))
 			}
 		}
 		equal(t, len(answered), 3)

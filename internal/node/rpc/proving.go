@@ -75,6 +75,9 @@ func replyWhenProven[Answer any](c *call, pending pendingProof[Answer], asOf fun
 			return refusal
 		}
 		*asOf(&proven) = c.asOf(asOf(&proven).Position)
+		if absence, is := any(&proven).(*api.Absence); is && c.proveInRecord(absence) {
+			return nil
+		}
 		return c.reply(proven)
 	})
 }
