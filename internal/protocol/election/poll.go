@@ -34,7 +34,7 @@ func (p *roundPoll) add(s *State) {
 }
 
 // hopeless reports whether a majority has stalled, or needs validators that can take part only in a later round.
-// heardAll says that no more voters can be expected to turn up. If a majority needs a later round, none that does would help.
+// heardAll says that no more voters can be expected to turn up.
 //
 // While too few know their fence to hold an election, the next round would be no better. Opening one
 // after another would only take these validators far ahead of the absent ones whom they wait for.
@@ -42,7 +42,7 @@ func (p *roundPoll) hopeless(quorum int, heardAll bool) bool {
 	if p.needLater == 0 {
 		return p.stalled >= quorum && p.present-p.unfenced >= quorum
 	}
-	return p.stalled >= quorum || p.needLater >= quorum || p.present >= quorum && p.voters < quorum && heardAll
+	return p.stalled >= quorum || p.present >= quorum && p.voters < quorum && heardAll
 }
 
 // A ranking finds one validator's place among the candidates of a failover's round.

@@ -62,7 +62,6 @@ func TestARoundIsHopelessOnlyOnAMajoritysWord(t *testing.T) {
 		"one is in an earlier round":      {[]State{stalled, late, voter}, true, false},
 		"it needs one that has restarted": {[]State{voter, fenced}, true, true},
 		"another voter may yet be heard":  {[]State{voter, fenced}, false, false},
-		"no other voter would help":       {[]State{fenced, fenced}, false, true},
 	} {
 		poll := roundPoll{round: round}
 		for i := range test.states {
