@@ -9,6 +9,8 @@ import (
 const (
 	// A validator sheds once a majority's lock has been shedLead partial blocks beyond its head for shedAfter. It tries again only from within nearLead.
 	shedLead, nearLead, shedAfter = 3, 1, chain.PartialInterval
+	// It also sheds once that lock has been beyond its head at all for trailsAfter. None of its votes has then counted.
+	trailsAfter = chain.SlotDuration
 	// Below leastShedRate payments a second, signatures are not what holds a host back.
 	leastShedRate = 5_000
 	// It sheds for at least shortestShed. That doubles, up to longestShed, whenever it begins again within relapseTime.
@@ -48,8 +50,8 @@ const (
 // It is inFull at once if the chain needs it.
 type shedder struct {
 	intake intake
-	// since is when that began, and keptUpAt when we last had no reason to shed.
-	since, keptUpAt time.Duration
+	// since is when that began. We last had no reason to shed at keptUpAt by shedLead, and at levelAt by trailsAfter.
+	since, keptUpAt, levelAt time.Duration
 	// wait is the least length of the present or latest spell, and strainThen the strain as it began.
 	wait       time.Duration
 	strainThen float64
@@ -78,11 +80,15 @@ func (s *shedder) update(now time.Duration, r workReading) {
 	load := r.rate / (1 - min(r.lost, 0.9))
 	s.strain, s.readAt = Approach(s.strain, load, now-s.readAt, strainMemory), now
 	needed := r.locked == 0 || now-s.lockedAt > haltedAfter
-	if needed || !r.busy || r.locked < r.head+shedLead || r.rate < leastShedRate {
+	pointless := needed || !r.busy || r.rate < leastShedRate
+	if pointless || r.locked < r.head+shedLead {
 		s.keptUpAt = now
 	}
+	if pointless || r.locked <= r.head || s.intake != inFull {
+		s.levelAt = now
+	}
 	switch spent := now - s.since; {
-	case s.intake != byReceipts && now-s.keptUpAt >= shedAfter:
+	case s.intake != byReceipts && (now-s.keptUpAt >= shedAfter || now-s.levelAt >= trailsAfter):
 		if spent > relapseTime {
 			s.wait = 0
 		}

@@ -22,7 +22,7 @@ type spell struct {
 func playSpells(t *testing.T, spells []spell) {
 	t.Helper()
 	now, locked := time.Minute, uint64(0)
-	s := shedder{strain: 50_000, keptUpAt: now}
+	s := shedder{strain: 50_000, keptUpAt: now, levelAt: now}
 	for _, spell := range spells {
 		var got []intake
 		for end := now + spell.lasts; now < end; now += ReviewInterval {
@@ -45,14 +45,16 @@ func playSpells(t *testing.T, spells []spell) {
 func TestOnlyAValidatorThatIsBehindForItsOwnWorkSheds(t *testing.T) {
 	t.Parallel()
 	playSpells(t, []spell{
-		{name: "busy, but near", lasts: time.Second, trails: shedLead - 1, rate: 50_000, want: []intake{inFull}},
+		{name: "busy, but near", lasts: trailsAfter - ReviewInterval, trails: shedLead - 1, rate: 50_000, want: []intake{inFull}},
+		{name: "busy, but level", lasts: time.Second, rate: 50_000, want: []intake{inFull}},
 		{name: "a hiccup", lasts: shedAfter - ReviewInterval, trails: 5, rate: 50_000, want: []intake{inFull}},
 		{name: "behind for lost packets", lasts: time.Second, trails: 5, rate: 50_000, idle: true, want: []intake{inFull}},
 		{name: "behind under a light load", lasts: time.Second, trails: 5, rate: 1000, want: []intake{inFull}},
 		{name: "the majority needs it", lasts: time.Second, trails: 5, rate: 50_000, alone: true, want: []intake{inFull}},
 		{name: "too slow", lasts: 2 * shedAfter, trails: shedLead, rate: 50_000, want: []intake{inFull, byReceipts}},
 		{name: "still far behind", lasts: time.Minute, trails: 30, rate: 50_000, want: []intake{byReceipts}},
-		{name: "level", lasts: time.Second, trails: 1, rate: 50_000, want: []intake{resuming, inFull}},
+		{name: "near", lasts: resumeTime + trailsAfter, trails: 1, rate: 50_000, want: []intake{resuming, inFull}},
+		{name: "but never level", lasts: shedAfter, trails: 1, rate: 50_000, want: []intake{byReceipts}},
 	})
 }
 
