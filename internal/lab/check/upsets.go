@@ -32,6 +32,8 @@ type upsets struct {
 	bySecond map[upsetKey]*upset
 	// The seconds near a slot without a whole block, and near a slow reply to a send.
 	chainStalls, slowReplies seconds
+	// lastExcuse is tried first, since one fault usually excuses a whole crowd.
+	lastExcuse *history.Fault
 }
 
 const (
@@ -44,7 +46,14 @@ const (
 // upset notes an upset unless a fault excuses it.
 func (c *checker) upset(h harm, promise Promise, rule, format string, args ...any) {
 	mayExcuse := func(f *history.Fault) bool { return mayTouch(f, h.node) && c.mayExcuse(f, h.kind, h.at) }
-	if c.felts.anyAt(h.began, func(f *history.Fault) bool { return mayExcuse(f) && c.reaches(f, h) }) {
+	excuses := func(f *history.Fault) bool {
+		found := mayExcuse(f) && c.reaches(f, h)
+		if found {
+			c.upsets.lastExcuse = f
+		}
+		return found
+	}
+	if last := c.upsets.lastExcuse; last != nil && excuses(last) || c.felts.anyAt(h.began, excuses) {
 		return
 	}
 	nearFault := c.nearby.anyAt(h.at, mayExcuse)
