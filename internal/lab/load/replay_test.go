@@ -149,12 +149,12 @@ type pooledSub struct {
 
 func (rec *recording) play(t testing.TB, origin *ledger.Ledger, ahead, withReader bool) *replay {
 	r := &replay{recording: rec, t: t, Node: rec.network.NewNodeIn(t.TempDir(), replica.Options{
-		SideBySide: parallel.For, Origin: origin, CheckpointEvery: never, CheckpointPhase: rec.savedBlock(),
+		SideBySide: parallel.For, InOrder: parallel.InOrder, Origin: origin, CheckpointEvery: never, CheckpointPhase: rec.savedBlock(),
 	})}
 	t.Cleanup(func() { r.Store.Close() })
 	r.ahead, r.woken, r.beats = ahead, make(chan struct{}, 1), make(chan shownPartial, 1<<16)
 	if withReader {
-		r.reader = rec.network.NewNode(replica.Options{SideBySide: parallel.For, CheckpointEvery: never, LazyRoots: true})
+		r.reader = rec.network.NewNode(replica.Options{SideBySide: parallel.For, InOrder: parallel.InOrder, CheckpointEvery: never, LazyRoots: true})
 	}
 	runtime.GC()
 	batches, syncs := make(chan []recordedSub, len(rec.Subs)), make(chan uint64, 1<<16)

@@ -99,13 +99,13 @@ type Daemon struct {
 
 // Open opens the data folder, and calls load, if there is one, for the role's own rows. Data
 // that any of them finds damaged is set aside, and the node catches up as if it had none.
-// The settings decide the options' Retain, RetainBodies and SideBySide.
+// The settings decide the options' Retain, RetainBodies, SideBySide and InOrder.
 func Open(s Settings, options replica.Options, load func(*Daemon) error) (*Daemon, error) {
 	if shortest := min(s.Retain, s.RetainBodies, s.ConfirmRetain); shortest < 0 {
 		return nil, fmt.Errorf("%w: cannot retain %s of history", ErrSettings, shortest)
 	}
 	options.Retain, options.RetainBodies = blocksIn(s.Retain), blocksIn(s.RetainBodies)
-	options.SideBySide = parallel.For
+	options.SideBySide, options.InOrder = parallel.For, parallel.InOrder
 	d, err := open(s, options, load)
 	if errors.Is(err, replica.ErrNoCheckpoint) && options.KeepLedgers && s.Bucket == nil { // A bucket has checkpoints of its own.
 		s.Log.Warn("rebuilding the ledger from the history, which may take long; check the disk", "cause", err)

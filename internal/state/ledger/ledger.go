@@ -25,6 +25,9 @@ type Ledger struct {
 	hashing    hashing
 	mark       mark
 	sideBySide func(n int, call func(i int))
+	// inOrder may be nil. previewing is held to read by each attempt at a run of previews.
+	inOrder    InOrder
+	previewing sync.RWMutex
 	// merging is held while Merge overwrites the base without its caller's lock. Whoever walks a table beside it holds this to read.
 	merging sync.RWMutex
 	// mergingTo is the latest closing layer that Merge was given, and written counts the layers above the base that it has written.

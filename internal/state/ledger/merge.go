@@ -41,7 +41,7 @@ func (l *Ledger) Finalize(closing *Layer) (forgotten []Bucket) {
 //
 // Each hold of the lock waits for an execution to end, so as a rule only the first step and the last take it.
 func (l *Ledger) Merge(closing *Layer, lock sync.Locker) (done bool) {
-	if closing == l.base {
+	if lock = l.withoutStragglers(lock); closing == l.base {
 		return true
 	}
 	var layers []*Layer

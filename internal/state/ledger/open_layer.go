@@ -59,9 +59,10 @@ func (o *OpenLayer) run(receipts []chain.Receipt, parties []Parties, fill Fill, 
 		fill = func(first, end int) { x.ledger.Resolve(parties[first:first], receipts[first:end]) }
 	}
 	x.layer.widenFilter(o.count + len(receipts))
-	x.previewAll(o.untouched, receipts, parties, fill, func(first, end int) {
-		for i := first; i < end && err == nil; i++ {
-			outcome, reason := x.execute(&receipts[i], &x.previews[i], uint32(o.count+i))
+	x.ledger.previewAll(o.untouched, receipts, parties, fill, func(first int, run *trials) {
+		x.layer.warm(run.previews, run)
+		for i := first; i < first+len(run.previews) && err == nil; i++ {
+			outcome, reason := x.execute(&receipts[i], &run.previews[i-first], uint32(o.count+i))
 			err = report(i, outcome, reason)
 		}
 	})

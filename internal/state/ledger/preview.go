@@ -48,31 +48,8 @@ func (x *execution) previewInRuns(items, perRun int, set func(t *trials, first, 
 	spread(runs, func(run int) {
 		t := x.runs[run]
 		defer t.release()
-		t.ledger, t.layer, t.effects, t.shortcuts = x.ledger, x.layer, t.effects[:0], t.shortcuts[:0]
-		t.arena.reset()
+		t.reset(x.ledger, x.layer)
 		set(t, run*perRun, min((run+1)*perRun, items))
-	})
-}
-
-// previewAll previews the payments side by side. Meanwhile it has each run executed, as soon as those before it have been.
-func (x *execution) previewAll(untouched *Layer, receipts []chain.Receipt, parties []Parties, fill Fill, execute func(first, end int)) {
-	order := sequencer{ready: make([]bool, (len(receipts)+previewRun-1)/previewRun)}
-	x.previewInRuns(len(receipts), previewRun, func(t *trials, first, end int) {
-		if t.layer = untouched; fill != nil {
-			fill(first, end)
-		}
-		previews := x.previews[first:end]
-		for i := range previews {
-			previews[i].set(&receipts[first+i], parties[first+i], untouched)
-		}
-		x.ledger.previewDuplicates(untouched.parent, previews, receipts[first:end])
-		x.ledger.previewFunds(untouched.parent, previews)
-		t.tryPayments(previews, receipts[first:end])
-		order.offer(first/previewRun, func(run int) {
-			first, end := run*previewRun, min((run+1)*previewRun, len(receipts))
-			x.layer.warm(x.previews[first:end], x.runs[run])
-			execute(first, end)
-		})
 	})
 }
 

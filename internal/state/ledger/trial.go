@@ -20,6 +20,12 @@ type trials struct {
 	credits   []credit
 }
 
+// reset forgets the earlier trials. The next are made on a layer.
+func (t *trials) reset(l *Ledger, on *Layer) {
+	t.ledger, t.layer, t.effects, t.shortcuts = l, on, t.effects[:0], t.shortcuts[:0]
+	t.arena.reset()
+}
+
 func (t *trials) tryPayments(previews []preview, receipts []chain.Receipt) {
 	t.guesser, t.seen = &t.guessed, &t.others
 	clear(t.others[:])

@@ -104,6 +104,7 @@ func (r *Writer) startAt(l *ledger.Ledger, b backlog, from *snapshotHead) {
 	lock.Lock()
 	defer lock.Unlock()
 	l.Spread(r.sideBySide)
+	l.Pipeline(r.options.InOrder)
 	r.ledger, r.increments.waiting = l, nil
 	if b.base.Seq > 0 {
 		r.markBase()

@@ -40,6 +40,8 @@ var (
 type Options struct {
 	// SideBySide, if set, makes the calls for 0 to n-1 at once, and returns when all have.
 	SideBySide func(n int, call func(i int))
+	// InOrder is optional, as in [ledger.Ledger.Pipeline].
+	InOrder ledger.InOrder
 	// A checkpoint is due at each block whose number is CheckpointPhase modulo
 	// CheckpointEvery (default 60). Nodes with different phases never all do that work at once.
 	CheckpointEvery, CheckpointPhase uint64
