@@ -176,6 +176,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: co
 - [Up to 100 million accounts at 25,000 a second](growth-before-0.2.md). Earlier builds' runs with up to 100 million accounts, and for two hours.
 - [Many accounts, and a long history](growth-runs.md). The first runs with 300 million accounts; an archive that joins; verifying.
 - [Kestrel on separate hosts](hosts-before-0.2.md). Earlier builds on separate hosts: 30 minutes, 3,964 read nodes, and faults.
+- [A start that replays one second](increments.md). A validator saves what each block has changed in its ledger, and a start lays that over the checkpoint. The slowest start at 100,000 a second fell from 11 s to under 1.5.
 - [How fast the index is](index-runs.md). Earlier builds of the index: keeping up, queries and webhooks.
 - [Lanes that trail, and other needless refusals](lanes-that-trail.md). A lane stays open while the chain runs ahead of its validator. A receiver's stall is no queue, and full links keep a gateway in its lane.
 - [Links measured by lateness](lateness.md). Links are measured by how late sub-blocks arrive. That replaced those rules.
@@ -199,6 +200,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: co
 - [Taking the serial work off a payment's path](serial-work.md). Sub-blocks are prepared as they arrive, roots and merges run beside the loop, and read nodes relay before they execute.
 - [Who checks the payers' signatures](shared-checks.md). Superseded. On a busy chain each payer's signature was checked by only some validators. Both designs were built and measured, and a rule for overload turned out to be a trap.
 - [Shedding an overload](shedding-an-overload.md). Refused wallets wait longer, new purchases go first, and a backlogged validator does not take over.
+- [A validator that is too slow follows by receipts](shedding-signatures.md). A slow validator sheds the sub-blocks and stays one lock behind; answers are decoded side by side; snapshots go by payments.
 - [Links with short queues](short-queues.md). A short queue drops instead of delaying, so repairs counted as lateness, and full links got no parity. Superseded.
 - [Spreading sub-blocks](spreading.md). Quiet lanes send directly, and busy ones through relays. Three designs were run on separate hosts.
 - [Streams that stalled every ten seconds](stalled-streams.md). BBR held busy streams up every ten seconds, so nodes ask for CUBIC.

@@ -230,8 +230,10 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [A removed validator on an old disk never handed over](removed-validator-on-a-backup-cannot-hand-over.md).
 - [A removed validator's handovers got stuck after many epochs](removed-validator-stalls-after-many-epochs.md).
 - [Replacing all disks in turn lost old handovers](replacing-disks-in-turn-loses-handovers.md).
+- [The default reserve overlooked ordinary limits on a unit's memory](reserve-overlooked-limits-on-memory.md).
 - [The submitter's key was deleted before a restart was safe](restart-key-is-deleted-too-soon.md).
 - [A peer's restart made a healthy proposer take itself for choked](restart-marks-proposer-choked.md).
+- [After a crash under load, the chain waited for a replay of half a minute](restart-replayed-half-a-minute.md).
 - [A restart waited for a new key that never ran](restart-waits-for-every-new-key.md).
 - [A newcomer that restarted before its first vote did not seal](restarted-newcomer-stops-sealing.md).
 - [A validator that returned while sealing was paused never got the last seal](returning-validator-never-gets-the-last-seal.md).
@@ -692,6 +694,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [After a halt, a paid request was called pruned at a node that held its minute](request-wait-overshoots-after-a-halt.md).
 - [After a forced restart, a subscriber keeps leaving an idle node for a busy one](reserve-lures-a-subscriber-to-a-busy-node.md).
 - [A subscription skipped payments that a node in reach still had](reset-though-a-node-has-the-history.md).
+- [Validators that had restarted drew every purchase in a tight loop](restarted-minority-draws-a-retry-storm.md).
 - [A restarted till hid a revocation](restarted-till-hides-a-revocation.md).
 - [A restarted till revoked a locked payment](restarted-till-revokes-a-lock.md).
 - [After one revoked tap, a till ignored another payer's final payment](revoked-payer-blinds-a-request-wait.md).
@@ -706,6 +709,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [Nodes refused this build's SDK as too old, after a forced restart](sdk-refused-as-too-old-after-a-forced-restart.md).
 - [A capture at `sealed` gave an unsealed no](sealed-capture-gives-an-unsealed-no.md).
 - [Each retry of a seizure's refund paid again](seizure-is-refunded-again-and-again.md).
+- [Among stale nodes, a subscriber stayed with the one that was furthest behind](shop-stays-with-the-stalest-node.md).
 - [The example shops noted a refund of 0.00](shops-owe-a-refund-of-nothing.md).
 - [The example shops exited if their nodes were out of reach](shops-under-faults.md).
 - [A fork's shorter side was a mere gap at a node that began from a snapshot](shorter-side-is-a-mere-gap-at-a-node-from-a-snapshot.md).
@@ -977,6 +981,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [A pause left a validator's links with small packets](a-pause-left-links-with-small-packets.md).
 - [A proposer dropped a sub-block that all the others held](a-proposer-went-by-an-owners-old-status.md).
 - [A validator that fell behind as the successor never caught up](a-stale-successor-floods-its-own-link.md).
+- [A validator that was 30 s behind showed no backlog](backlog-metric-hid-a-laggard.md).
 - [A burst of payments was accepted, and then dropped](burst-accepted-and-dropped.md).
 - [A busy proposer dropped sub-blocks that it already had](busy-proposer-drops-what-it-is-checking.md).
 - [A validator that was cut off answered `overloaded`](cut-off-lane-says-overloaded.md).
@@ -1004,10 +1009,12 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [A path whose MTU shrinks can hold sub-blocks until they are dropped](shrinking-mtu-drops-accepted.md).
 - [With syncs of 160 ms, a quiet chain refused a quarter of its payments](slow-syncs-close-the-lanes.md).
 - [With slow syncs, healthy proposers were deposed without end](slow-syncs-depose-proposers.md).
+- [A slow validator left good sources, and then fetched nothing](slow-validator-blames-its-sources.md).
 - [Statuses and probes flood links that have just shrunk](statuses-flood-thin-links.md).
 
 ## Tests
 
+- [A load in several parts signed with keys that were never added](a-load-in-parts-signed-with-keys-never-added.md).
 - [The audit called a true refusal wrong](audit-calls-a-true-refusal-wrong.md).
 - [The audit signed changes of keys for a version that it had guessed](audit-guesses-a-keyrings-version.md).
 - [The checker blamed the chain for a wait that keeps the first promise](checker-blames-the-wait-for-witnesses.md).
