@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -25,6 +26,9 @@ type HostTime struct {
 	Disk   float64 `json:"disk_percent"`
 	// Sent is the traffic that left by its busiest interface, other than loopback.
 	Sent float64 `json:"sent_mbit_per_s"`
+	// Resent counts the TCP segments that it sent again, and Timeouts how often it waited for a retransmission timeout, of 200 ms or more.
+	Resent   int `json:"tcp_resent"`
+	Timeouts int `json:"tcp_timeouts"`
 	// Provisional is the wait for 'paid' of the purchases that this host made, in a run on separate hosts. A shop on a slow host sees them late.
 	Provisional *load.Percentiles `json:"provisional_ms,omitempty"`
 	// Own says how much of that wait was spent inside its load.
@@ -38,13 +42,30 @@ func MeterHost(ctx context.Context, name string, start time.Time, duration time.
 		return field("/proc/stat", `^cpu +(.+)`), field("/proc/net/dev", `(?s)(.+)`)
 	}
 	timesBefore, trafficBefore := read(start)
+	resent, timeouts := tcpTroubles()
 	measured := min(duration, time.Until(start.Add(duration))) // A host that has lost power begins late.
 	times, traffic := read(start.Add(duration))
 	host := hostTimeBetween(name, timesBefore, times)
 	if host != nil && measured > 0 {
 		host.Sent = math.Round(8 * mostSentBetween(trafficBefore, traffic) / 1e6 / measured.Seconds())
+		host.Resent, host.Timeouts = tcpTroubles()
+		host.Resent, host.Timeouts = host.Resent-resent, host.Timeouts-timeouts
 	}
 	return host
+}
+
+func tcpTroubles() (resent, timeouts int) {
+	return counter(field("/proc/net/snmp", `(?s)(.+)`), "RetransSegs"), counter(field("/proc/net/netstat", `(?s)(.+)`), "TCPTimeouts")
+}
+
+// counter reads a file in which each line of names is followed by a line of numbers. It returns 0 if the name is not there.
+func counter(reading, name string) (count int) {
+	for pair := range slices.Chunk(strings.Split(reading, "\n"), 2) {
+		if i, numbers := slices.Index(strings.Fields(pair[0]), name), strings.Fields(pair[len(pair)-1]); i >= 0 && i < len(numbers) {
+			count, _ = strconv.Atoi(numbers[i]) // The kernel writes only numbers there.
+		}
+	}
+	return count
 }
 
 // mostSentBetween takes two readings of /proc/net/dev. It does not add the interfaces up, since a tunnel's bytes pass through two.

@@ -26,3 +26,10 @@ func TestATunnelsTrafficCountsOnce(t *testing.T) {
 		t.Errorf("got %v", got)
 	}
 }
+
+func TestACounterIsFoundUnderItsName(t *testing.T) {
+	const reading = "Ip: Forwarding InReceives\nIp: 1 500\nTcp: OutSegs RetransSegs InErrs\nTcp: 900 12 3\n"
+	if got, missing := counter(reading, "RetransSegs"), counter(reading, "TCPTimeouts"); got != 12 || missing != 0 {
+		t.Errorf("got %d and %d", got, missing)
+	}
+}

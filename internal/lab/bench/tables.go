@@ -46,9 +46,9 @@ func table(heading string, rows []string) string {
 func roleTable(hosts []HostTime) string {
 	var rows []string
 	add := func(name string, belongs func(HostTime) bool) {
-		var columns [6][]float64
+		var columns [8][]float64
 		for _, h := range hosts {
-			for i, value := range []float64{h.Busy - h.Kernel, h.Kernel, h.Disk, max(100-h.Busy-h.Disk-h.Stolen, 0), h.Stolen, h.Sent} {
+			for i, value := range []float64{h.Busy - h.Kernel, h.Kernel, h.Disk, max(100-h.Busy-h.Disk-h.Stolen, 0), h.Stolen, h.Sent, float64(h.Resent), float64(h.Timeouts)} {
 				if belongs(h) {
 					columns[i] = append(columns[i], value)
 				}
@@ -65,7 +65,7 @@ func roleTable(hosts []HostTime) string {
 		add(role.name, func(h HostTime) bool { return slices.ContainsFunc(h.Nodes, role.has) })
 	}
 	add("load", func(h HostTime) bool { return h.Provisional != nil })
-	return table("% of hosts' cores, as median; most\tcomputing\tkernel\tdisk\tidle\tstolen\tMbit/s sent", rows)
+	return table("% of hosts' cores, as median; most\tcomputing\tkernel\tdisk\tidle\tstolen\tMbit/s sent\tTCP resent\ttimeouts", rows)
 }
 
 // loadTable lists the hosts of load, site by site.
@@ -84,10 +84,10 @@ func loadTable(hosts []HostTime) string {
 func hostTable(hosts []HostTime) string {
 	var text strings.Builder
 	if len(hosts) > 0 {
-		fmt.Fprintf(&text, "%8s%8s%8s%8s  %s\n", "stolen", "busy", "kernel", "disk", "host")
+		fmt.Fprintf(&text, "%8s%8s%8s%8s%14s  %s\n", "stolen", "busy", "kernel", "disk", "TCP timeouts", "host")
 	}
 	for _, h := range slices.SortedStableFunc(slices.Values(hosts), func(a, b HostTime) int { return cmp.Compare(b.Stolen, a.Stolen) }) {
-		fmt.Fprintf(&text, "%7.1f%%%7.1f%%%7.1f%%%7.1f%%  %s", h.Stolen, h.Busy, h.Kernel, h.Disk, h.Host)
+		fmt.Fprintf(&text, "%7.1f%%%7.1f%%%7.1f%%%7.1f%%%14d  %s", h.Stolen, h.Busy, h.Kernel, h.Disk, h.Timeouts, h.Host)
 		if h.Provisional != nil {
 			fmt.Fprintf(&text, ", whose p99 of 'paid' is %s", h.Provisional.P99)
 		}

@@ -124,6 +124,8 @@ func (n *node) exchange(asked, answered time.Time) history.Exchange {
 type connection struct {
 	*client.Conn
 	wire wire
+	// shared says that it carries all kinds of message.
+	shared bool
 }
 
 // open makes a new connection by client.DialWith or client.DialJSON.
@@ -153,6 +155,7 @@ func (n *node) connect(ctx context.Context, slot *atomic.Pointer[connection], js
 		if err != nil {
 			continue
 		}
+		conn.shared = true
 		slot.Store(conn)
 		select {
 		case <-conn.Done():

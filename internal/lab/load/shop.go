@@ -46,9 +46,7 @@ type shop struct {
 type arrival struct {
 	event *api.Event
 	at    time.Time
-	from  string
-	// unread is how long before that time its last byte had reached this host.
-	unread time.Duration
+	delivery
 }
 
 // A sighting is a receipt that a shop was shown. Each region has a shop for every
@@ -75,7 +73,7 @@ func (s *shop) receipts(from uint64) api.SubscribeParams {
 }
 
 func (s *shop) receive(event *api.Event, arrived time.Time) {
-	next := arrival{event, arrived, s.subscriber.source, s.subscriber.unread}
+	next := arrival{event, arrived, s.subscriber.delivery}
 	if event.Type == api.EventPartial {
 		s.latestShown.Store(&next)
 	}
@@ -194,7 +192,7 @@ func (s *shop) show(receipts []api.Receipt, now time.Duration) {
 			if p.shop == s {
 				if p.reached == 0 {
 					p.own.reading = s.handling.unread
-					p.trail.show(receipt, s.handling.from, now)
+					p.trail.show(receipt, &s.handling, now)
 				}
 				p.reach(chain.Provisional, now)
 				if p.pursuit != nil {

@@ -21,12 +21,19 @@ type subscriber struct {
 
 	mu     sync.Mutex
 	params api.SubscribeParams
-	// source names the node whose events it is handling.
-	source string
-	// unread is how long the event that it is handling had been on this host before that began.
-	unread time.Duration
+	// delivery is that of the event which it is handling.
+	delivery delivery
 	// opened, if set, is told the seq that a node had reached when it opened a subscription.
 	opened func(seq uint64)
+}
+
+// A delivery is how an event came.
+type delivery struct {
+	// The subscription at node was opened at since. Before that, the subscriber was at left.
+	node, left string
+	since      time.Time
+	// spread is from its first byte to its last, and unread from then until it was handled.
+	spread, unread time.Duration
 }
 
 func (l *Load) newSubscriber(params api.SubscribeParams, handle func(*api.Event, time.Time)) *subscriber {
@@ -62,7 +69,6 @@ func (s *subscriber) followOn(ctx context.Context, n *node, conn *connection) {
 	defer cancel()
 	// The lock holds back the first events until the subscription is on record.
 	s.mu.Lock()
-	s.source = n.Name
 	record := history.Subscribed{Exchange: n.exchange(time.Now(), time.Time{}), Subscriber: s.number, Params: s.params}
 	result, err := conn.Subscribe(ctx, s.params, func(event api.Event) {
 		arrived := time.Now()
@@ -76,7 +82,9 @@ func (s *subscriber) followOn(ctx context.Context, n *node, conn *connection) {
 			cancel()
 			return
 		}
-		s.params.Cursor, s.unread = event.Cursor, conn.wire.sinceArrival(arrived)
+		if s.params.Cursor, s.delivery.unread = event.Cursor, conn.wire.sinceArrival(arrived); !conn.shared {
+			s.delivery.spread = conn.wire.takeSpread()
+		}
 		s.began.Store(true)
 		s.handle(&event, arrived)
 	})
@@ -86,6 +94,8 @@ func (s *subscriber) followOn(ctx context.Context, n *node, conn *connection) {
 		return
 	}
 	record.Answered, record.Result, s.params.Cursor = time.Now(), result, result.Cursor
+	conn.wire.takeSpread() // The earlier bytes were of no event of this subscription's.
+	s.delivery = delivery{node: n.Name, left: s.delivery.node, since: record.Answered}
 	if s.opened != nil {
 		s.opened(result.AsOf.Seq)
 	}

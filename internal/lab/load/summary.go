@@ -19,7 +19,9 @@ type Summary struct {
 	Verdict            Percentiles `json:"verdict_ms"`
 	WorstValidator     Millis      `json:"worst_validator_p99_ms"`
 	LongestSilence     Millis      `json:"longest_silence_ms"`
-	LongestFinalGap    Millis      `json:"longest_final_gap_ms"`
+	// SilenceAnywhere also counts the nodes that a fault struck.
+	SilenceAnywhere Millis `json:"longest_silence_anywhere_ms"`
+	LongestFinalGap Millis `json:"longest_final_gap_ms"`
 	// Lag is part of every wait above. If it is large, they measure the generator.
 	Lag      Percentiles     `json:"send_lag_ms"`
 	RetryLag Percentiles     `json:"retry_lag_ms,omitzero"`
@@ -79,7 +81,7 @@ func (r *Results) Summary(excused []string) Summary {
 	if span := max(r.Duration, r.LastFinal-r.FirstFinal); span > 0 {
 		s.FinalizedPerSecond = math.Round(float64(r.Paid+r.Declined)/span.Seconds()*10) / 10
 	}
-	s.WorstValidator, s.Own = all.worstLane(), r.Own.Summary()
+	s.WorstValidator, s.Own, s.SilenceAnywhere = all.worstLane(), r.Own.Summary(), r.LongestSilence(0, always, nil)
 	s.Taps, s.Tills, s.BusyShop = r.tapSummary(), r.Tills.Percentiles(), r.BusyShop.Percentiles()
 	s.ProofsWanted, s.ProofsChecked, s.Proofs = r.ProofsWanted, r.ProofsChecked, r.Proofs.Percentiles()
 	var atSliced Waits
@@ -166,7 +168,10 @@ func (s Summary) String() string {
 		row("the load read late", s.Own.Reading)
 		fmt.Fprintln(&text, ownMethod)
 	}
-	fmt.Fprintf(&text, "\nworst validator's provisional p99: %s\nlongest silence at a read node: %s\n", s.WorstValidator, s.LongestSilence)
+	fmt.Fprintf(&text, "\nworst validator's provisional p99: %s\nlongest silence at a read node: %s\n", s.WorstValidator, max(s.SilenceAnywhere, s.LongestSilence))
+	if s.SilenceAnywhere > s.LongestSilence {
+		fmt.Fprintf(&text, "at those that no fault struck, if any, as in the tables below: %s\n", s.LongestSilence)
+	}
 	fmt.Fprintf(&text, "longest time between final blocks: %s\n", s.LongestFinalGap)
 	if len(s.Spans) > 0 {
 		fmt.Fprintf(&text, "\n%s", spanTable(s.Spans))

@@ -31,9 +31,12 @@ func (t *trail) accept(a *api.Acceptance, sent, arrived time.Duration) {
 	t.accepted = append(t.accepted, waittrace.Sample{Sent: sent, Accepted: arrived, Lane: a.Lane, Mark: a.Mark.Number})
 }
 
-func (t *trail) show(receipt *api.Receipt, node string, now time.Duration) {
+func (t *trail) show(receipt *api.Receipt, by *arrival, now time.Duration) {
 	if t != nil {
-		t.shown = waittrace.Sample{Lane: receipt.Lane, Node: node, Seq: receipt.Seq, Paid: now}
+		t.shown = waittrace.Sample{Lane: receipt.Lane, Node: by.node, Seq: receipt.Seq, Paid: now, Spread: by.spread}
+		if by.left != "" {
+			t.shown.Left, t.shown.Turned = by.left, now-by.at.Sub(by.since)
+		}
 	}
 }
 

@@ -15,8 +15,8 @@ type wire struct {
 	net.Conn
 	// read also returns when the last of its bytes reached the host, or the zero time if that is unknown.
 	read func([]byte) (int, time.Time, error)
-	// arrived is that of the latest read, in nanoseconds since 1970.
-	arrived atomic.Int64
+	// arrived is that of the latest read, in nanoseconds since 1970. began is that of the first since takeSpread which was too long for a ping.
+	arrived, began atomic.Int64
 	// next is the write that has yet to begin.
 	next atomic.Pointer[write]
 }
@@ -50,7 +50,10 @@ func (w *wire) Read(p []byte) (int, error) {
 	if arrived.IsZero() {
 		arrived = time.Now()
 	}
-	w.arrived.Store(arrived.UnixNano())
+	const longestControlFrame = 256 // with what TLS adds
+	if w.arrived.Store(arrived.UnixNano()); n > longestControlFrame {
+		w.began.CompareAndSwap(0, arrived.UnixNano())
+	}
 	return n, err
 }
 
@@ -69,6 +72,14 @@ func (w *wire) sinceArrival(now time.Time) time.Duration {
 		return 0
 	}
 	return max(time.Duration(now.UnixNano()-w.arrived.Load()), 0)
+}
+
+// takeSpread returns how long the message that is being handled took from its first byte to its last. It must be called for every large message.
+func (w *wire) takeSpread() time.Duration {
+	if began := w.began.Swap(0); began != 0 {
+		return time.Duration(max(w.arrived.Load()-began, 0))
+	}
+	return 0
 }
 
 // A departure follows one message from its connection's queue to the kernel. The zero value knows of no delay.

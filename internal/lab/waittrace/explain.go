@@ -28,6 +28,11 @@ type Sample struct {
 	Node string        `json:"node"`
 	Seq  uint64        `json:"seq"`
 	Paid time.Duration `json:"paid"`
+	// If the shop has ever changed its subscription, it last did so at Turned, and had been at Left.
+	Left   string        `json:"left,omitempty"`
+	Turned time.Duration `json:"turned,omitzero"`
+	// Spread is from the event's first byte at the shop's host to its last.
+	Spread time.Duration `json:"spread"`
 	// SentLate and ReadLate are the load's own parts of the wait: its beginning and its end.
 	SentLate time.Duration `json:"sent_late"`
 	ReadLate time.Duration `json:"read_late"`
@@ -40,7 +45,7 @@ type Sample struct {
 var stepNames = [...]string{
 	"the load sends it late", "until it is sent", "until it is accepted", "its cut, and to the proposer", "the proposer's check", "waiting for the beat",
 	"the proposer executes", "to the shop's validator", "that one executes", "to the read node", "that one decodes", "it executes",
-	"it queues the event", "to the shop's host", "the load reads it",
+	"it queues the event", "the shop turns to it", "to the shop's host", "the rest of the event", "the load reads it",
 }
 
 // A path is one purchase's wait in each step.
@@ -231,9 +236,14 @@ func (n *notes) follow(s *Sample) (p route, traced bool) {
 	}
 	published, _ := n.find(s, partial, monitor.Published, s.Node)
 	left := s.Scheduled + s.SentLate
+	queued := max(published.until, shown.until, passedOn.until)
+	turned, firstByte := s.Turned, max(s.Paid-s.ReadLate-s.Spread, min(queued, s.Paid-s.ReadLate))
+	if turned <= queued {
+		turned = 0
+	}
 	ends := path{
 		left, max(s.Sent, left), s.Accepted, checked.from, checked.until, proposed.from, proposed.until, followed.from, passedOn.until,
-		received.from, received.until, shown.until, published.until, s.Paid - s.ReadLate, s.Paid,
+		received.from, received.until, shown.until, published.until, turned, firstByte, s.Paid - s.ReadLate, s.Paid,
 	}
 	// Steps overlap: the acceptance may still be on its way, or the proposer still be storing. Each ends no later than those after it.
 	for i, next := len(ends)-1, s.Paid; i >= 0; i-- {
@@ -247,7 +257,7 @@ func (n *notes) follow(s *Sample) (p route, traced bool) {
 		at += p.path[i]
 	}
 	load, owner, proposer := cmp.Or(s.Host, "load"), netem.Validator(int(s.Lane)), proposed.node
-	p.nodes = [...]string{load, owner, owner, owner, proposer, proposer, proposer, validator, validator, s.Node, s.Node, s.Node, s.Node, s.Node, load}
+	p.nodes = [...]string{load, owner, owner, owner, proposer, proposer, proposer, validator, validator, s.Node, s.Node, s.Node, s.Node, s.Left, s.Node, s.Node, load}
 	p.distance = n.places.toSite(owner, s.Site) + n.places.between(owner, proposer) + n.places.toSite(proposer, s.Site)
 	return p, true
 }

@@ -56,12 +56,14 @@ func TestEachStepGetsItsPartOfTheWait(t *testing.T) {
 		change func(*Sample)
 		want   []float64
 	}{
-		"through every step":       {func(*Sample) {}, []float64{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 2, 10, 0}},
-		"with a slow load":         {func(s *Sample) { s.SentLate, s.ReadLate = 2*ms, 7*ms }, []float64{2, 0, 1, 3, 4, 5, 6, 7, 8, 9, 10, 11, 2, 3, 7}},
-		"in the proposer's lane":   {func(s *Sample) { s.Lane = 0 }, []float64{0, 1, 2, 0, 0, 12, 6, 7, 8, 9, 10, 11, 2, 10, 0}},
-		"at the proposer's reader": {func(s *Sample) { s.Node = "r1" }, []float64{0, 1, 2, 3, 4, 5, 6, 19, 0, 5, 10, 11, 0, 12, 0}},
-		"without a read node":      {func(s *Sample) { s.Node = "v1" }, []float64{0, 1, 2, 3, 4, 5, 6, 7, 8, 0, 0, 0, 0, 42, 0}},
-		"with a late acceptance":   {func(s *Sample) { s.Accepted = 1050 * ms }, []float64{0, 1, 5, 0, 4, 5, 6, 7, 8, 9, 10, 11, 2, 10, 0}},
+		"through every step":       {func(*Sample) {}, []float64{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 2, 0, 10, 0, 0}},
+		"with a slow load":         {func(s *Sample) { s.SentLate, s.ReadLate = 2*ms, 7*ms }, []float64{2, 0, 1, 3, 4, 5, 6, 7, 8, 9, 10, 11, 2, 0, 3, 0, 7}},
+		"with a long event":        {func(s *Sample) { s.Spread, s.Left, s.Turned = 4*ms, "r1", 500*ms }, []float64{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 2, 0, 6, 4, 0}},
+		"after a move":             {func(s *Sample) { s.Left, s.Turned = "r1", 1075*ms }, []float64{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 2, 7, 3, 0, 0}},
+		"in the proposer's lane":   {func(s *Sample) { s.Lane = 0 }, []float64{0, 1, 2, 0, 0, 12, 6, 7, 8, 9, 10, 11, 2, 0, 10, 0, 0}},
+		"at the proposer's reader": {func(s *Sample) { s.Node = "r1" }, []float64{0, 1, 2, 3, 4, 5, 6, 19, 0, 5, 10, 11, 0, 0, 12, 0, 0}},
+		"without a read node":      {func(s *Sample) { s.Node = "v1" }, []float64{0, 1, 2, 3, 4, 5, 6, 7, 8, 0, 0, 0, 0, 0, 42, 0, 0}},
+		"with a late acceptance":   {func(s *Sample) { s.Accepted = 1050 * ms }, []float64{0, 1, 5, 0, 4, 5, 6, 7, 8, 9, 10, 11, 2, 0, 10, 0, 0}},
 	} {
 		sample := usual
 		c.change(&sample)
@@ -91,6 +93,14 @@ func TestLatePurchasesAreBlamedOnAStepAndItsNode(t *testing.T) {
 	unread.ReadLate, unread.Host = 390*ms, "host3"
 	r := explain(t, append(slices.Repeat([]Sample{usual}, 96), unsent, unseen, later, unread)...)
 	if want := []Delay{{"to the shop's host", "r0", 2, 498}, {"until it is sent", "v2", 1, 501}, {"the load reads it", "host3", 1, 390}}; r.Late != 4 || !slices.Equal(r.Delays, want) {
+		t.Errorf("got %v", r)
+	}
+}
+
+func TestTheTimeBeforeAShopMovesIsBlamedOnTheNodeThatItLeft(t *testing.T) {
+	moved := usual
+	moved.Left, moved.Turned, moved.Paid = "r1", 1468*ms, 1470*ms
+	if r, want := explain(t, append(slices.Repeat([]Sample{usual}, 99), moved)...), []Delay{{"the shop turns to it", "r1", 1, 400}}; !slices.Equal(r.Delays, want) {
 		t.Errorf("got %v", r)
 	}
 }
