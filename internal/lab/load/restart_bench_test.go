@@ -26,7 +26,8 @@ func BenchmarkRestartingOnRetailHistory(b *testing.B) {
 		{"checkpoints", replica.Options{}},
 		{"frequent", replica.Options{CheckpointEvery: 6, CheckpointPhase: 5}},
 		{"increments", replica.Options{IncrementEvery: 10_000}},
-		{"reader", replica.Options{LazyRoots: true}},
+		{"reader-checkpoints", replica.Options{LazyRoots: true}},
+		{"reader-increments", replica.Options{LazyRoots: true, IncrementEvery: 10_000}},
 	} {
 		b.Run(way.name, func(b *testing.B) {
 			dir := b.TempDir()

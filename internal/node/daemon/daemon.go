@@ -91,6 +91,9 @@ func (s *Settings) Now() time.Time {
 	return s.WallClock()
 }
 
+// IncrementEvery is after how many payments a node saves an increment. A restart replays at most so many, and those of the last second or so: journal/increments.md.
+const IncrementEvery = 10_000
+
 // A Daemon is a full node with its data folder open.
 type Daemon struct {
 	Shell
@@ -99,13 +102,13 @@ type Daemon struct {
 
 // Open opens the data folder, and calls load, if there is one, for the role's own rows. Data
 // that any of them finds damaged is set aside, and the node catches up as if it had none.
-// The settings decide the options' Retain, RetainBodies, SideBySide and InOrder.
+// The settings decide the options' Retain, RetainBodies, SideBySide, InOrder and IncrementEvery.
 func Open(s Settings, options replica.Options, load func(*Daemon) error) (*Daemon, error) {
 	if shortest := min(s.Retain, s.RetainBodies, s.ConfirmRetain); shortest < 0 {
 		return nil, fmt.Errorf("%w: cannot retain %s of history", ErrSettings, shortest)
 	}
 	options.Retain, options.RetainBodies = blocksIn(s.Retain), blocksIn(s.RetainBodies)
-	options.SideBySide, options.InOrder = parallel.For, parallel.InOrder
+	options.SideBySide, options.InOrder, options.IncrementEvery = parallel.For, parallel.InOrder, IncrementEvery
 	d, err := open(s, options, load)
 	if errors.Is(err, replica.ErrNoCheckpoint) && options.KeepLedgers && s.Bucket == nil { // A bucket has checkpoints of its own.
 		s.Log.Warn("rebuilding the ledger from the history, which may take long; check the disk", "cause", err)

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"log/slog"
@@ -350,6 +351,15 @@ func (f *Follower) maintain(ctx context.Context) {
 	if now := f.server.now(); now-f.committed >= commitEvery || !f.current(now) {
 		f.committed = now
 		f.config.Store.Commit()
+	}
+	if increment := f.config.Replica.Increment(); increment != nil {
+		f.config.Store.Commit()
+		f.group.Go(func() {
+			// A start can use it only if the rows have got as far.
+			if err := cmp.Or(f.config.Store.Sync(), increment.SaveSlowly(wait.Breather(ctx))); err != nil {
+				f.config.Log.Error("saving a checkpoint failed", "error", err)
+			}
+		})
 	}
 	if f.saving.Load() {
 		return

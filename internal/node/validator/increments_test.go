@@ -10,6 +10,7 @@ import (
 
 	"kestrel/chain"
 	"kestrel/internal/lab/memnet"
+	"kestrel/internal/node/daemon"
 	"kestrel/internal/state/replica"
 	"kestrel/internal/state/store"
 )
@@ -19,7 +20,7 @@ func TestABusyValidatorSavesAnIncrementAndStartsFromIt(t *testing.T) {
 		n := newNetwork(t, 1)
 		time.Sleep((checkpointEvery + 5) * chain.SlotDuration)
 		var sends sync.WaitGroup
-		for i := range incrementEvery {
+		for i := range daemon.IncrementEvery {
 			p := n.purchase()
 			p.Amount, p.Reference = 1, fmt.Sprint(i)
 			payment := n.sign(p, 0)
@@ -40,7 +41,7 @@ func TestABusyValidatorSavesAnIncrementAndStartsFromIt(t *testing.T) {
 			t.Errorf("it has saved %d increments", len(files))
 		}
 		s := must(store.OpenReadOnly(dir, n.Genesis.Network.ID))
-		r := must(replica.Open(n.Genesis, s, replica.Options{IncrementEvery: incrementEvery}))
+		r := must(replica.Open(n.Genesis, s, replica.Options{IncrementEvery: daemon.IncrementEvery}))
 		if err := r.Snapshots.UnusableIncrements(); err != nil || s.Close() != nil {
 			t.Error(err)
 		}

@@ -87,9 +87,8 @@ type osClock struct{}
 
 func (osClock) Suspended() time.Duration { return suspend.Total() }
 
-// checkpointEvery is the number of blocks between checkpoints, and incrementEvery that of payments between their increments.
-// A restart replays at most so many, and those of the last second or so: journal/increments.md.
-const checkpointEvery, incrementEvery = 60, 10_000
+// checkpointEvery is the number of blocks between checkpoints.
+const checkpointEvery = 60
 
 // A node is a running validator.
 type node struct {
@@ -166,7 +165,7 @@ func Run(ctx context.Context, config Config) error {
 	defer n.marker.close()
 	// The phase has the validators save their checkpoints one at a time.
 	options := replica.Options{KeepBodies: true, KeepLedgers: true, CheckpointEvery: checkpointEvery, CheckpointPhase: checkpointPhase(network, config.Key.Public())}
-	options.IncrementEvery, options.AwaitArchives, options.NoArchives = incrementEvery, config.awaitsArchives(), len(config.Archives) == 0
+	options.AwaitArchives, options.NoArchives = config.awaitsArchives(), len(config.Archives) == 0
 	if options.AwaitArchives && options.NoArchives {
 		config.Log.Warn("not pruning, since without archives this may be the last copy of the history; name some, or set prune-copies = 0")
 	}

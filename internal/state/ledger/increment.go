@@ -12,7 +12,7 @@ import (
 //
 // Making one costs in proportion to the payments, where an [Image] costs in proportion to the ledger.
 type Increment struct {
-	// Manifest describes the whole base, but for the sizes of its sections.
+	// Manifest describes the whole base, but for its pieces' digests and the sizes of its sections. So nothing has to be hashed.
 	Manifest *Manifest
 	// Tails are the new bytes, which must not be changed. The Directory says where they belong, and has all else.
 	Tails     [][]byte
@@ -28,9 +28,8 @@ type mark struct {
 
 type markedSegment struct {
 	segment *segment
-	size    int
-	// live is the digest of its bits, or zero if that was not known.
-	live chain.Hash
+	// While these stay the same, no record has come or died.
+	size, liveSize int
 }
 
 // Mark has the next Increment begin at the present base. It may run beside the readers, but not beside Merge, Forget or Hash.
@@ -44,17 +43,12 @@ func (l *Ledger) Mark() {
 		l.mark.buckets[expiry] = len(s.list)
 	}
 	for _, g := range l.records.segments {
-		marked := markedSegment{segment: g, size: len(g.data)}
-		if g.hashed {
-			marked.live = g.summary.Live
-		}
-		l.mark.segments = append(l.mark.segments, marked)
+		l.mark.segments = append(l.mark.segments, markedSegment{g, len(g.data), g.liveSize})
 	}
 }
 
-// Increment returns what has changed since Mark, and calls that again. It is cheap once Hash is done.
+// Increment returns what has changed since Mark, and calls that again.
 func (l *Ledger) Increment() *Increment {
-	l.finishHashing()
 	c := &Increment{Manifest: l.outline()}
 	c.addSections(&l.accounts, l.mark.accounts)
 	c.addBuckets(&l.replay, l.mark.buckets)
@@ -121,7 +115,7 @@ func (c *Increment) addBuckets(m *replayMemory, marked map[chain.Expiry]int) {
 		}
 		c.put(int(expiry))
 		c.putTail(marked[expiry]*settlementSize, tail)
-		c.Manifest.Pieces = append(c.Manifest.Pieces, Piece{Own: len(s.list) * settlementSize, digest: chain.Hash(s.digest.Sum(nil)), expiry: expiry})
+		c.Manifest.Pieces = append(c.Manifest.Pieces, Piece{Own: len(s.list) * settlementSize, expiry: expiry})
 	}
 	c.Manifest.buckets = len(m.seconds)
 }
@@ -139,11 +133,11 @@ func (c *Increment) addSegments(segments []*segment, marked []markedSegment) {
 			was = marked[former]
 		}
 		c.put(former)
-		if c.putTail(was.size, g.data[was.size:]); was.live == g.summary.Live && was.size == len(g.data) {
+		if c.putTail(was.size, g.data[was.size:]); was.liveSize == g.liveSize && was.size == len(g.data) {
 			c.putBytes(nil)
 		} else {
 			c.putBytes(g.live)
 		}
-		c.Manifest.Pieces = append(c.Manifest.Pieces, Piece{segment: g.summary})
+		c.Manifest.Pieces = append(c.Manifest.Pieces, Piece{segment: chain.Segment{Size: uint32(len(g.data)), Count: uint32(g.rows())}})
 	}
 }

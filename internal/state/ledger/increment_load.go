@@ -66,21 +66,22 @@ type Overlay struct {
 	Increments []*SavedIncrement
 }
 
-// AddFrom is like AddParts, for a loader with the manifest of an overlay's last increment.
-// It reads only what is still in the ledger, and checks only the result.
-func (l *Loader) AddFrom(o *Overlay, i int) error {
-	m := l.manifest
+// AddFrom is like AddParts, for a loader with the manifest of an overlay's last increment. It reads only what is still in the ledger.
+// It does not check the piece, but puts its digest in the manifest. So the caller must compare that one's root with a certified one before it calls Ledger.
+func (l *Loader) AddFrom(o *Overlay, i int) (err error) {
+	m, opening := l.manifest, l.accounts.opening
 	var piece checkedPiece
-	var err error
-	switch {
+	switch stated := &m.Pieces[i]; {
 	case i < m.sections:
-		if piece.section, err = o.section(l.accounts.opening, i); err == nil {
-			err = m.checkSection(l.accounts.opening, i, &piece.section)
+		if piece.section, err = o.section(opening, i, m.rowsIn(opening, i)); err == nil {
+			stated.digest = piece.section.root(opening)
 		}
 	case i < m.firstSegment():
-		piece.bucket, err = o.bucket(&m.Pieces[i])
+		piece.bucket, err = o.bucket(stated)
 	default:
-		piece.segment, err = o.segment(i-m.firstSegment(), m.Pieces[i].segment)
+		if piece.segment, err = o.segment(i-m.firstSegment(), stated.segment); err == nil {
+			stated.segment = piece.segment.summary
+		}
 	}
 	if err != nil {
 		return inPiece(i, err)
@@ -89,7 +90,7 @@ func (l *Loader) AddFrom(o *Overlay, i int) error {
 	return nil
 }
 
-func (o *Overlay) section(opening *Opening, i int) (s section, err error) {
+func (o *Overlay) section(opening *Opening, i, rows int) (s section, err error) {
 	if i >= o.Image.sections {
 		s = newSection(opening, i)
 	} else if shared, own, err := o.Piece(i); err != nil {
@@ -101,6 +102,9 @@ func (o *Overlay) section(opening *Opening, i int) (s section, err error) {
 		if i < len(c.sections) && err == nil {
 			err = s.change(c.sections[i])
 		}
+	}
+	if err == nil && len(s.balances) != rows {
+		err = errFalsePiece
 	}
 	return s, err
 }
@@ -156,6 +160,7 @@ func (b *backwardList) joinTo(start []byte) []byte {
 	return slices.Concat(b.parts...)
 }
 
+// bucket also sets the piece's digest.
 func (o *Overlay) bucket(piece *Piece) (_ *second, err error) {
 	list := backwardList{missing: piece.Own}
 	for _, c := range slices.Backward(o.Increments) {
@@ -170,7 +175,12 @@ func (o *Overlay) bucket(piece *Piece) (_ *second, err error) {
 	if err != nil {
 		return nil, err
 	}
-	return readBucket(list.joinTo(start), piece)
+	data, bucket := list.joinTo(start), newSecond()
+	if len(data) != piece.Own {
+		return nil, errFalsePiece
+	}
+	piece.digest = bucket.digestOf(data)
+	return bucket, bucket.decode(data, piece.expiry)
 }
 
 func (o *Overlay) segment(place int, summary chain.Segment) (*segment, error) {
@@ -198,5 +208,5 @@ func (o *Overlay) segment(place int, summary chain.Segment) (*segment, error) {
 			live = own[len(start):]
 		}
 	}
-	return readSegment(list.joinTo(start), live, summary)
+	return decodeSegment(list.joinTo(start), live, summary)
 }

@@ -18,7 +18,8 @@ import (
 // savedLedger is an image and its increments, as bytes.
 type savedLedger struct {
 	opening            *ledger.Opening
-	image, last        *ledger.Manifest
+	image              *ledger.Manifest
+	last               []byte
 	shared, own        [][]byte
 	tails, directories [][]byte
 }
@@ -36,11 +37,11 @@ func saveImage(o *ledger.Opening, l *ledger.Ledger) *savedLedger {
 
 func (s *savedLedger) addIncrement(l *ledger.Ledger) {
 	c := l.Increment()
-	s.last = ledger.ReadManifest(chain.NewDecoder(c.Manifest.Append(nil)), s.opening)
+	s.last = c.Manifest.Append(nil)
 	s.tails, s.directories = append(s.tails, slices.Concat(c.Tails...)), append(s.directories, c.Directory)
 }
 
-func (s *savedLedger) load(last *chain.Header) (*ledger.Ledger, error) {
+func (s *savedLedger) load(last *chain.Header, certified chain.Hash) (*ledger.Ledger, error) {
 	o := &ledger.Overlay{Image: s.image, Piece: func(i int) (shared, own []byte, _ error) { return s.shared[i], s.own[i], nil }}
 	for i, tails := range s.tails {
 		c, err := ledger.ReadIncrement(s.directories[i], func(offset, size int) ([]byte, error) {
@@ -54,11 +55,15 @@ func (s *savedLedger) load(last *chain.Header) (*ledger.Ledger, error) {
 		}
 		o.Increments = append(o.Increments, c)
 	}
-	loader := ledger.NewLoader(s.opening, s.last)
-	for i := range s.last.Pieces {
+	m := ledger.ReadManifest(chain.NewDecoder(s.last), s.opening)
+	loader := ledger.NewLoader(s.opening, m)
+	for i := range m.Pieces {
 		if err := loader.AddFrom(o, i); err != nil {
 			return nil, err
 		}
+	}
+	if root, _ := m.Root(chain.Hash{}); root != certified {
+		return nil, chain.ErrProof
 	}
 	return loader.Ledger(last), nil
 }
@@ -67,7 +72,7 @@ func (s *savedLedger) load(last *chain.Header) (*ledger.Ledger, error) {
 func (w *twins) reload(t failer, s *savedLedger) {
 	s.addIncrement(w.ledger)
 	was := w.models[0]
-	loaded, err := s.load(&chain.Header{Seq: was.seq, Slot: was.slot})
+	loaded, err := s.load(&chain.Header{Seq: was.seq, Slot: was.slot}, was.root())
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -112,7 +117,6 @@ func TestIncrementsOfManyRecordsGiveTheModelsLedger(t *testing.T) {
 
 func TestAnIncrementHoldsOnlyWhatHasChanged(t *testing.T) {
 	l := withLockers(richOpening(60_000), 20_000)
-	l.Root(chain.Hash{})
 	l.Mark()
 	l.Finalize(l.Execute(l.Base(), nil, now, []chain.Receipt{payment(2, 50_000, 5, 1001)}, nil))
 	if c := l.Increment(); len(slices.Concat(c.Tails...))+len(c.Directory) > 200 {
@@ -142,7 +146,7 @@ func FuzzIncrement(f *testing.F) {
 		altered, i := *s, int(which)%len(s.tails)
 		altered.directories, altered.tails = slices.Clone(s.directories), slices.Clone(s.tails)
 		altered.directories[i], altered.tails[i] = directory, tails
-		loaded, err := altered.load(&chain.Header{Seq: 3, Slot: now})
+		loaded, err := altered.load(&chain.Header{Seq: 3, Slot: now}, want)
 		if err != nil && bytes.Equal(directory, s.directories[i]) && bytes.Equal(tails, s.tails[i]) {
 			t.Fatal(err)
 		} else if err != nil {

@@ -90,13 +90,15 @@ func (m *Manifest) readPiece(opening *Opening, i int, shared, own []byte) (piece
 	switch {
 	case i < m.sections:
 		if piece.section, err = m.decodeSection(opening, i, shared, own); err == nil {
-			err = m.checkSection(opening, i, &piece.section)
+			err = falseUnless(piece.section.root(opening) == m.Pieces[i].digest)
 		}
 	case i < m.firstSegment():
 		piece.bucket, err = readBucket(own, &m.Pieces[i])
 	default:
 		size := min(int(m.Pieces[i].segment.Size), len(own))
-		piece.segment, err = readSegment(own[:size], own[size:], m.Pieces[i].segment)
+		if piece.segment, err = decodeSegment(own[:size], own[size:], m.Pieces[i].segment); err == nil {
+			err = falseUnless(piece.segment.summary == m.Pieces[i].segment)
+		}
 	}
 	if err != nil {
 		err = inPiece(i, err)
@@ -112,7 +114,7 @@ func (m *Manifest) decodeSection(opening *Opening, i int, shared, own []byte) (s
 		return section{}, errFalsePiece
 	}
 	s, d := newSection(opening, i), chain.NewDecoder(own)
-	rows := min(m.Accounts-int(s.first), opening.sectionSize())
+	rows := m.rowsIn(opening, i)
 	if s.later = slices.Clip(shared); len(shared) == 0 {
 		s.later = slices.Clone(d.Take((rows - len(s.balances)) * addressSize))
 	}
@@ -128,8 +130,12 @@ func (m *Manifest) decodeSection(opening *Opening, i int, shared, own []byte) (s
 	return s, d.Finish()
 }
 
-func (m *Manifest) checkSection(opening *Opening, i int, s *section) error {
-	if len(s.balances) != min(m.Accounts-int(s.first), opening.sectionSize()) || s.root(opening) != m.Pieces[i].digest {
+func (m *Manifest) rowsIn(opening *Opening, section int) int {
+	return min(m.Accounts-section*opening.sectionSize(), opening.sectionSize())
+}
+
+func falseUnless(certified bool) error {
+	if !certified {
 		return errFalsePiece
 	}
 	return nil
@@ -137,18 +143,30 @@ func (m *Manifest) checkSection(opening *Opening, i int, s *section) error {
 
 // readBucket compares the digest first. A liar could repeat one id, and the hash table would take quadratic time.
 func readBucket(data []byte, piece *Piece) (*second, error) {
-	bucket, d := newSecond(), chain.NewDecoder(data)
-	if bucket.digest.Write(data); chain.Hash(bucket.digest.Sum(nil)) != piece.digest {
+	bucket := newSecond()
+	if bucket.digestOf(data) != piece.digest {
 		return nil, errFalsePiece
 	}
-	bucket.reserve(len(data) / settlementSize)
+	return bucket, bucket.decode(data, piece.expiry)
+}
+
+// digestOf feeds a new bucket's entries to its digest.
+func (s *second) digestOf(entries []byte) chain.Hash {
+	s.digest.Write(entries)
+	return chain.Hash(s.digest.Sum(nil))
+}
+
+// decode takes the same entries next.
+func (s *second) decode(entries []byte, expiry chain.Expiry) error {
+	s.reserve(len(entries) / settlementSize)
+	d := chain.NewDecoder(entries)
 	for d.More() {
 		var settlement Settlement
-		settlement.read(d, piece.expiry)
-		*bucket.extend(hashID(&settlement.ID)) = settlement
+		settlement.read(d, expiry)
+		*s.extend(hashID(&settlement.ID)) = settlement
 	}
-	bucket.hashed = len(bucket.list)
-	return bucket, d.Finish()
+	s.hashed = len(s.list)
+	return d.Finish()
 }
 
 // laterKeys yields the hashes of the section's later addresses, with their accounts.

@@ -27,8 +27,8 @@ func (g *segment) appendPiece(b []byte, piece *Piece) []byte {
 	return append(append(b, g.data[piece.Shared:]...), g.live...)
 }
 
-// readSegment checks the piece of a segment against its certified summary. It keeps the records.
-func readSegment(data, live []byte, summary chain.Segment) (*segment, error) {
+// decodeSegment takes only the sizes from a summary, and keeps the records. Those are well formed if the segment's own summary is the certified one.
+func decodeSegment(data, live []byte, summary chain.Segment) (*segment, error) {
 	size, rows := int(summary.Size), int(summary.Count)
 	if len(data) != size || len(live) != (rows+7)/8 {
 		return nil, errFalsePiece
@@ -40,10 +40,10 @@ func readSegment(data, live []byte, summary chain.Segment) (*segment, error) {
 			return nil, errFalsePiece
 		}
 	}
-	// Records that have the certified hash are well formed.
-	if g.hash(); g.summary != summary || int(g.bounds[rows]) != size {
+	if int(g.bounds[rows]) != size {
 		return nil, errFalsePiece
 	}
+	g.hash()
 	for row := range rows {
 		g.countBrief(g.at(row), g.isLive(row))
 		g.liveSize += oneIf(g.isLive(row)) * len(g.at(row))

@@ -12,11 +12,11 @@ import (
 )
 
 // Between two checkpoints, a busy replica saves increments: what has changed in its ledger, with the certified head of the result.
-// Open lays them over a checkpoint, checks the result like any snapshot, and replays only what follows. Nothing else depends on them.
+// Open lays them over a checkpoint, checks the result against that head, and replays only what follows. Nothing else depends on them.
 
 const (
-	// An increment lists every piece, so a large ledger waits for paymentsPerPiece for each 16,384 accounts.
-	paymentsPerPiece = 32
+	// An increment lists every piece, so a large ledger waits for one payment for so many accounts.
+	accountsPerIncrementedPayment = 512
 	// While maxWaiting have yet to be saved, the changes pile up for the next.
 	maxWaiting = 3
 	// bytesPerRest is how much of one is written at a time.
@@ -43,15 +43,18 @@ type Increment struct {
 	saving  *atomic.Bool
 }
 
-// incrementDue is false unless the base's root is known, since hashing would cost more than the increment.
+// incrementDue lets a node that is catching up merge instead: it has blocks waiting, and computes no roots.
 // One is due beside a checkpoint too, so that those after it have something to follow while that is being saved.
 func (r *Writer) incrementDue() bool {
 	n, b := &r.increments, &r.backlog
-	if n.marked == 0 || n.marked == b.base.Seq || b.state == nil {
+	switch {
+	case n.marked == 0 || n.marked == b.base.Seq:
 		return false
+	case b.capture && n.payments > 0:
+		return len(n.waiting) <= maxWaiting
 	}
-	enough := max(r.options.IncrementEvery, int(b.state.Accounts>>14)*paymentsPerPiece)
-	return r.Snapshots.payments-n.payments >= enough && len(n.waiting) < maxWaiting || b.capture && n.payments > 0 && len(n.waiting) <= maxWaiting
+	enough := max(r.options.IncrementEvery, r.ledger.Len()/accountsPerIncrementedPayment)
+	return r.Snapshots.payments-n.payments >= enough && len(n.waiting) < maxWaiting && (b.state != nil || len(b.unmerged) == 0)
 }
 
 func (r *Writer) captureIncrement() *Chore {
@@ -199,18 +202,18 @@ func (r *Writer) layOver(s *savedSnapshot, list []*ledger.SavedIncrement, encode
 	if own, _ := load[chain.Header](r.folder, store.Headers, head.closing().Seq); own == nil || own.Hash != head.closing().Hash || own.Seq > r.indexed {
 		return errors.New("they are of another chain than the rows")
 	}
-	certified, err := sn.verifyStored(head)
-	if err != nil {
-		return err
-	}
 	overlay := &ledger.Overlay{Image: s.manifest, Increments: list, Piece: func(i int) (shared, own []byte, err error) {
 		return sn.pieceParts(i, s.manifest.Pieces[i], sn.ownParts(s))
 	}}
-	loaded, err := sn.loadPieces(head, func(l *ledger.Loader, i int) error { return l.AddFrom(overlay, i) })
+	loader := sn.newLoader(head)
+	if err := sn.eachPiece(head, func(i int) error { return loader.AddFrom(overlay, i) }); err != nil {
+		return err
+	}
+	certified, err := sn.verifyStored(head) // Only now has its manifest the digests.
 	if err != nil {
 		return err
 	}
-	r.startAt(loaded, certified, head)
+	r.startAt(loader.Ledger(head.closing()), certified, head)
 	sn.payments = int(r.PaymentsBetween(s.seq()+1, head.closing().Seq)) // They count towards the next checkpoint, like those that are replayed.
 	r.markBase()
 	return nil

@@ -74,7 +74,14 @@ func (n *busyNode) increments() []store.Checkpoint {
 }
 
 func TestARestartReplaysOnlyThePaymentsSinceTheLastIncrement(t *testing.T) {
+	t.Run("a validator", func(t *testing.T) { testReplayIsBounded(t, false) })
+	t.Run("a read node", func(t *testing.T) { testReplayIsBounded(t, true) })
+}
+
+func testReplayIsBounded(t *testing.T, lazyRoots bool) {
 	n := newBusyNode(t)
+	n.Options.LazyRoots = lazyRoots
+	n.Restart()
 	n.grow(3)
 	for range 50 {
 		n.grow(1)

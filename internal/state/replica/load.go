@@ -173,22 +173,25 @@ func (sn *Snapshots) wholePiece(i int, piece ledger.Piece, readOwn func(i int) (
 
 // loadLedger reads and checks every piece.
 func (sn *Snapshots) loadLedger(head *snapshotHead, readOwn func(i int) ([]byte, error)) (*ledger.Ledger, error) {
-	return sn.loadPieces(head, func(loader *ledger.Loader, i int) error {
+	loader := sn.newLoader(head)
+	err := sn.eachPiece(head, func(i int) error {
 		shared, own, err := sn.pieceParts(i, head.manifest.Pieces[i], readOwn)
 		if err != nil {
 			return err
 		}
 		return loader.AddParts(i, shared, own)
 	})
-}
-
-func (sn *Snapshots) loadPieces(head *snapshotHead, add func(loader *ledger.Loader, i int) error) (*ledger.Ledger, error) {
-	loader, failures := sn.newLoader(head), make([]error, len(head.manifest.Pieces))
-	sn.sideBySide(len(failures), func(i int) { failures[i] = add(loader, i) })
-	if err := cmp.Or(failures...); err != nil {
+	if err != nil {
 		return nil, fmt.Errorf("checkpoint %d: %w", head.closing().Seq, err)
 	}
 	return loader.Ledger(head.closing()), nil
+}
+
+// eachPiece makes the calls side by side.
+func (sn *Snapshots) eachPiece(head *snapshotHead, call func(i int) error) error {
+	failures := make([]error, len(head.manifest.Pieces))
+	sn.sideBySide(len(failures), func(i int) { failures[i] = call(i) })
+	return cmp.Or(failures...)
 }
 
 func (sn *Snapshots) newLoader(head *snapshotHead) *ledger.Loader {

@@ -45,7 +45,7 @@ type Options struct {
 	// A checkpoint is due at each block whose number is CheckpointPhase modulo
 	// CheckpointEvery (default 60). Nodes with different phases never all do that work at once.
 	CheckpointEvery, CheckpointPhase uint64
-	// IncrementEvery, if not 0, is after how many payments an [Increment] is due. It is of no use with LazyRoots.
+	// IncrementEvery, if not 0, is after how many payments an [Increment] is due.
 	IncrementEvery int
 	// Retain is the least number of final blocks kept as history. 0 keeps all.
 	Retain uint64
