@@ -90,3 +90,41 @@ func TestBodiesMustBeTheHeadersOwn(t *testing.T) {
 		}
 	}
 }
+
+func TestABusyReadNodeSavesIncrements(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		network, log, data := chaintest.NewNetwork(3, 2, 1000), slog.New(slog.DiscardHandler), t.TempDir()
+		source, memory := network.NewNode(replica.Options{}), memnet.New()
+		validator := memory.Server(relay.NewServer(relay.ServerConfig{
+			Genesis: network.Genesis, Replica: source.Reader, Log: log,
+			Health: func() rpc.Health { return rpc.Health{CaughtUp: true} },
+		}))
+		defer validator.Close()
+		ctx, stop := context.WithCancel(t.Context())
+		stopped := make(chan error, 1)
+		go func() {
+			settings := daemon.Settings{Genesis: network.Genesis, Data: data, Net: memory, Listener: memory.Listener(), Log: log}
+			stopped <- Run(ctx, Config{Settings: settings, Seeds: []string{validator.URL}})
+		}()
+		defer func() { stop(); check(t, <-stopped) }()
+		saved := func(pattern string) bool {
+			files, _ := filepath.Glob(filepath.Join(data, "checkpoints", pattern))
+			return len(files) > 0
+		}
+		growUntil := func(pattern string, blocks int) {
+			for ; !saved(pattern); time.Sleep(chain.SlotDuration) {
+				if source.Finalize(); blocks == 0 {
+					t.Fatalf("there is no file %s", pattern)
+				}
+				blocks--
+			}
+		}
+		growUntil("0*", 100)
+		purchases := make([]chain.Purchase, daemon.IncrementEvery)
+		for i := range purchases {
+			purchases[i] = network.Purchase(0, 1, 1)
+		}
+		source.Finalize(purchases...)
+		growUntil("increments/0*", 10)
+	})
+}
