@@ -11,8 +11,8 @@
 **Fix.** A host lists the keys that are confirmed, and signs with the account's first key otherwise. It learns of the other hosts' keys from its read node, with ten calls of `kestrel_records` a second.
 Keeping a key's purchases on one host would have needed no calls, but would have moved a fifth of all purchases to other shops and lanes.
 
-That left one denial in one run, from a validator that was current, but a few partial blocks behind the read node. The check went by the clock alone. Now it also asks whether the key existed at the position that the refusal names, and holds that position to the chain and to the bound on staleness, as for any answer.
+That left one denial in one run, from a validator that was current, but a few partial blocks behind the read node. That is the product's fault, and stays a known issue. For a while the check excused it if the refusal named a current position from before the key (c9c8f338). A review took that back: the key was final, so the payment was valid, and lag must not deny it.
 
 **Cost.** At 100,000 a second, each host of load has a read node look up about 1,000 records a second. While that node is late, fewer than a fifth of the host's purchases are by added keys.
 
-**Test.** `TestEveryPartSignsWithAnAddedKeyIfAndOnlyIfTheChainHasIt` in `internal/lab/load`, and `TestALaterDenialMustNameACurrentPositionWithoutTheKey` in `internal/lab/check`.
+**Test.** `TestEveryPartSignsWithAnAddedKeyIfAndOnlyIfTheChainHasIt` in `internal/lab/load`.

@@ -194,27 +194,3 @@ func TestAKeyMayBeUnknownOnlyUntilItsBlockHasClosed(t *testing.T) {
 		})
 	}
 }
-
-func TestALaterDenialMustNameACurrentPositionWithoutTheKey(t *testing.T) {
-	const granted, closing = 33, 35
-	for name, c := range map[string]struct {
-		at, asOf     uint64
-		stale, right bool
-	}{
-		"the node lags":              {at: closing + 5, asOf: closing - 1, right: true},
-		"it has the key":             {at: closing + 5, asOf: closing},
-		"it lags too far":            {at: closing + 20, asOf: closing - 1},
-		"it knows that it is behind": {at: closing + 5, asOf: closing - 1, stale: true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			r := newRun().play()
-			send := r.refuse(c.at, api.Deny(chain.KeyUnknown))
-			send.Grant, send.Error.Data.AsOf = &r.send(granted, ordinary).ID, new(r.asOf(c.asOf))
-			send.Error.Data.AsOf.Stale = c.stale
-			if report := r.check(t, Limits{Strict: true}); c.right != (len(report.Violations) == 0) {
-				t.Errorf("want it right: %t, got %v", c.right, report)
-			}
-		})
-	}
-}

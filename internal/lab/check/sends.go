@@ -139,8 +139,7 @@ func (h *host) refusal(s *history.Send, e *api.Error) {
 	}
 }
 
-// precedesGrant reports whether a send was denied before the block that added its key had closed, if any did: by the clock,
-// or by the position that the node names. A current node may lag by up to a second, so that position is checked as any answer's is.
+// precedesGrant reports whether a send was made before the block that added its key had closed, if any did.
 func (h *host) precedesGrant(s *history.Send) bool {
 	if s.Grant == nil {
 		return false
@@ -150,11 +149,7 @@ func (h *host) precedesGrant(s *history.Send) bool {
 		return true
 	}
 	closing := &h.partials[h.closingSeq(h.headerOf(grant).Block)].header
-	if s.Asked.Before(closing.Due().Add(-h.ownClock.chainAhead)) {
-		return true
-	}
-	asOf := s.Error.Data.AsOf
-	return asOf != nil && !asOf.Stale && asOf.Seq < closing.Seq && h.checkAsOf(s.Exchange, *asOf, chain.Provisional)
+	return s.Asked.Before(closing.Due().Add(-h.ownClock.chainAhead))
 }
 
 // checkOrigins finds the chain's payments that no send accounts for.
