@@ -1,6 +1,6 @@
 # A start that replays one second
 
-> Area: speed. A validator saves what each block has changed in its ledger, and a start lays that over the checkpoint. The slowest start at 100,000 a second fell from 11 s to under 1.5.
+> Area: speed. A node saves what each block has changed in its ledger, and a start lays that over the checkpoint. The slowest start at 100,000 a second fell from 11 s to under 1.5.
 
 ## The problem
 
@@ -25,7 +25,7 @@ On 60 shared hosts the last validators needed 12 s. With 3 million accounts and 
 - **Increments** save the result of the merge instead. Buckets and segments only grow, so a block's change is their new bytes, some bits, and the rows that it wrote.
   A start reads only the bytes that are still in the ledger, so it costs about what loading one checkpoint does, however many increments there are.
 
-Each increment carries the head of a snapshot, and the loader checks every piece that it has put together against that. So no damage, and no mistake in noting what changed, can give a wrong ledger: the start falls back on the checkpoint, and warns.
+Each increment carries the head of a snapshot. The start hashes every piece that it has put together, and compares the root with the certified one. So no damage, and no mistake in noting what changed, can give a wrong ledger: the start falls back on the checkpoint, and warns.
 That is also why the folder's format is unchanged. An older build never looks at them.
 
 ## Each change alone
@@ -43,6 +43,11 @@ That is also why the folder's format is unchanged. An older build never looks at
 
 In one run of each its host took processor time from it after all, and the load itself ran 2 and 10 s late. In the run with 421 ms it was 0.3 s late. So the runs show no cost in time, but could hide one of a few percent.
 
+**Read nodes** had none at first, because the head listed each piece's digest, and a read node hashes only on demand. We took their starts for less urgent, and were wrong.
+After a power cut on 71 hosts, half of the validators answered in 0.6 s and the last in 2.2, but read nodes took 3 to 10 s, and shops waited for them.
+So the digests are now left for the start to compute, which it did anyway. In the benchmark above, once each, a read node opens in 1.3 s instead of 7.8.
+Increments cost it 0.3 µs and 140 bytes a payment by the profile, beside its loop.
+
 **At 100 million accounts** (`BenchmarkLaterAccounts`, plain payments, four cores, once each), opening after 30 s took 10.4 s without increments, and 4.7 with them. That is what the checkpoint alone takes.
 They added 55 bytes a payment to the 52 of the history, and no processor time that the noise lets show: 25.0 s against 22.9.
 
@@ -59,6 +64,8 @@ After a crash of all, a bare majority waits for two timeouts before it elects, a
 Leaving them at once cut the time from the fence to the first vote from 0.33 s to 0.07, in one run each. But that also changes every first start in the simulator, where seed 20 of `thin-busy` then missed its bound on refusals.
 It is in the history as "election: open the next round at once", and the next commit takes it out.
 
+A start from an increment also knew the homes for only a second back, which [left sliced nodes with a gap](bugs/increments-forgot-the-homes.md).
+
 ## What stands in the way
 
 | a start at 100,000 a second, on four sound cores | s | the limit |
@@ -69,8 +76,8 @@ It is in the history as "election: open the next round at once", and the next co
 
 - The loading's profile is flat. Hashing is a fifth of it, and reading, copying and clearing memory nearly another.
 - **The aim of 2 s after a crash of all is missed by half a second.** The validators have loaded after 1.0 s, and vote 0.5 s later. The measure then waits for three blocks, which takes another second at the chain's pace.
-- A validator writes 160 bytes more for each payment, or 16 MB a second at 100,000. It keeps up to half a minute of that.
-- **A validator that is far behind computes no state roots, and so saves no increments.** Forcing them would slow its catching up by an estimated tenth. One that trailed by 2 to 9 blocks, with 55% stolen, stayed within 8 blocks of its last increment.
-- **A read node saves none,** since it would have to hash each block, for an estimated tenth more than it costs now. It still replays up to 30 s, which took 7 s on four cores.
+- A node writes up to 160 bytes more for each payment, or 16 MB a second at 100,000. It keeps up to half a minute of that.
+- **A node that is catching up puts increments off** while blocks wait to be merged, since gathering one takes the merge's goroutine 0.2 µs a payment. Only its checkpoints then bound a replay.
+- **On hosts the validators were ready 2 s after they answered.** They waited 0.8 s because a chain may not resume before every old verdict is due (`verdictsDue`), and 0.9 s for five rounds of election. Their fences differed, and the first takeover failed.
 - There are none before a folder's first checkpoint.
 - No start here read from a cold disk, which must deliver about 400 MB.

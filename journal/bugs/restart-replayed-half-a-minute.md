@@ -8,7 +8,7 @@
 
 **Cause.** A checkpoint came every 60 blocks whatever they held, and a start executed all since then. The checkpoints are staggered, so the majority waited for the one with most to do.
 
-**Fix.** A busy validator saves [increments](../increments.md). It now takes 2.4 to 2.7 s.
+**Fix.** A busy node saves [increments](../increments.md). It now takes 2.4 to 2.7 s.
 
 **Cost.** A validator writes about 160 bytes more for each retail payment.
 

@@ -3,11 +3,14 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
+	"slices"
 	"sync/atomic"
 
 	"kestrel/chain"
 	"kestrel/internal/state/ledger"
+	"kestrel/internal/state/slicing"
 	"kestrel/internal/state/store"
 )
 
@@ -39,8 +42,10 @@ type Increment struct {
 	after   uint64
 	closing chain.Header
 	head    *snapshotHead
-	store   *store.Store
-	saving  *atomic.Bool
+	// moves let the node go on serving the sliced nodes that a power cut has set back.
+	moves  *slicing.SavedMoves
+	store  *store.Store
+	saving *atomic.Bool
 }
 
 // incrementDue lets a node that is catching up merge instead: it has blocks waiting, and computes no roots.
@@ -86,6 +91,7 @@ func (r *Writer) Increment() *Increment {
 	if c.head, _, _ = r.Snapshots.headOf(&c.closing, c.Manifest); c.head == nil { // A failure stops the node by way of Store.Err.
 		return nil
 	}
+	c.moves = r.Locked().homes.MovesBetween(c.after, c.closing.Seq)
 	n.saving.Store(true)
 	return c
 }
@@ -106,8 +112,12 @@ func (c *Increment) SaveSlowly(rest func() (goOn bool)) error {
 			}
 			unrested += len(part)
 		}
-		head := c.head.encode()
-		_, err := file.Write(be.AppendUint64(chain.AppendCount(chain.AppendCount(head, len(c.Directory)), len(head)), c.after))
+		head, moves := c.head.encode(), c.moves.Append(nil)
+		end := slices.Concat(head, moves)
+		for _, part := range [][]byte{c.Directory, head, moves} {
+			end = chain.AppendCount(end, len(part))
+		}
+		_, err := file.Write(be.AppendUint64(be.AppendUint32(end, crc32.ChecksumIEEE(moves)), c.after)) // No root covers the moves.
 		return err
 	})
 	if errors.Is(err, store.ErrAbandoned) {
@@ -132,11 +142,12 @@ type savedIncrement struct {
 	*ledger.SavedIncrement
 	after uint64
 	head  []byte
+	moves slicing.SavedMoves
 }
 
 // readIncrement returns nil for one that cannot be read.
 func (sn *Snapshots) readIncrement(file store.Checkpoint) *savedIncrement {
-	const trailerSize = 2*lengthSize + 8
+	const trailerSize = 3*lengthSize + crc32.Size + 8
 	read := func(offset, size int) ([]byte, error) {
 		data, err := sn.store.ReadIncrement(file.Seq, offset, size)
 		if err == nil && len(data) < size {
@@ -146,20 +157,22 @@ func (sn *Snapshots) readIncrement(file store.Checkpoint) *savedIncrement {
 	}
 	trailer, _ := read(file.Size-trailerSize, trailerSize)
 	d := chain.NewDecoder(trailer)
-	directory, head, after := int(d.Uint32()), int(d.Uint32()), d.Uint64()
-	both, err := read(file.Size-trailerSize-head-directory, directory+head)
-	if d.Failed() || err != nil {
+	directory, head, moves, sum, after := int(d.Uint32()), int(d.Uint32()), int(d.Uint32()), d.Uint32(), d.Uint64()
+	end, err := read(file.Size-trailerSize-directory-head-moves, directory+head+moves)
+	if d.Failed() || err != nil || crc32.ChecksumIEEE(end[directory+head:]) != sum {
 		return nil
 	}
-	changes, err := ledger.ReadIncrement(both[:directory], read)
-	if err != nil {
+	s := &savedIncrement{after: after, head: end[directory:][:head]}
+	d = chain.NewDecoder(end[directory+head:])
+	s.moves.Read(d)
+	if s.SavedIncrement, err = ledger.ReadIncrement(end[:directory], read); err != nil || d.Failed() {
 		return nil
 	}
-	return &savedIncrement{changes, after, both[directory:]}
+	return s
 }
 
-// incrementsAfter returns the increments that lead furthest from a checkpoint, as far as the rows have reached, and the last one's head.
-func (r *Writer) incrementsAfter(checkpoint uint64) (list []*ledger.SavedIncrement, head []byte) {
+// incrementsAfter returns the increments that lead furthest from a checkpoint, as far as the rows have reached.
+func (r *Writer) incrementsAfter(checkpoint uint64) (list []*savedIncrement) {
 	files, _ := r.store.Increments() // A failure shows in Store.Err.
 	saved := make([]*savedIncrement, len(files))
 	r.sideBySide(len(files), func(i int) {
@@ -167,14 +180,14 @@ func (r *Writer) incrementsAfter(checkpoint uint64) (list []*ledger.SavedIncreme
 			saved[i] = r.Snapshots.readIncrement(files[i])
 		}
 	})
-	leadsTo := map[uint64][]*ledger.SavedIncrement{checkpoint: {}}
+	leadsTo := map[uint64][]*savedIncrement{checkpoint: {}}
 	for i, s := range saved {
 		if s != nil && leadsTo[s.after] != nil {
-			list, head = append(append(list[:0:0], leadsTo[s.after]...), s.SavedIncrement), s.head
+			list = append(slices.Clone(leadsTo[s.after]), s)
 			leadsTo[files[i].Seq] = list
 		}
 	}
-	return list, head
+	return list
 }
 
 // startAtIncrements reports false if a checkpoint has none, or they do not give a certified ledger of this chain.
@@ -182,29 +195,33 @@ func (r *Writer) startAtIncrements(s *savedSnapshot) bool {
 	if r.options.IncrementEvery == 0 {
 		return false
 	}
-	list, encoded := r.incrementsAfter(s.seq())
+	list := r.incrementsAfter(s.seq())
 	if len(list) == 0 {
 		return false
 	}
-	if err := r.layOver(s, list, encoded); err != nil {
+	if err := r.layOver(s, list); err != nil {
 		r.Snapshots.unusable = fmt.Errorf("the increments after checkpoint %d: %w", s.seq(), err)
 		return false
 	}
 	return true
 }
 
-func (r *Writer) layOver(s *savedSnapshot, list []*ledger.SavedIncrement, encoded []byte) error {
+func (r *Writer) layOver(s *savedSnapshot, list []*savedIncrement) error {
 	sn := r.Snapshots
-	head, err := decodeSnapshotHead(encoded, r.genesis.Opening)
+	head, err := decodeSnapshotHead(list[len(list)-1].head, r.genesis.Opening)
 	if err != nil {
 		return err
 	}
 	if own, _ := load[chain.Header](r.folder, store.Headers, head.closing().Seq); own == nil || own.Hash != head.closing().Hash || own.Seq > r.indexed {
 		return errors.New("they are of another chain than the rows")
 	}
-	overlay := &ledger.Overlay{Image: s.manifest, Increments: list, Piece: func(i int) (shared, own []byte, err error) {
+	overlay := &ledger.Overlay{Image: s.manifest, Piece: func(i int) (shared, own []byte, err error) {
 		return sn.pieceParts(i, s.manifest.Pieces[i], sn.ownParts(s))
 	}}
+	var moves []*slicing.SavedMoves
+	for _, c := range list {
+		overlay.Increments, moves = append(overlay.Increments, c.SavedIncrement), append(moves, &c.moves)
+	}
 	loader := sn.newLoader(head)
 	if err := sn.eachPiece(head, func(i int) error { return loader.AddFrom(overlay, i) }); err != nil {
 		return err
@@ -213,7 +230,7 @@ func (r *Writer) layOver(s *savedSnapshot, list []*ledger.SavedIncrement, encode
 	if err != nil {
 		return err
 	}
-	r.startAt(loader.Ledger(head.closing()), certified, head)
+	r.startAt(loader.Ledger(head.closing()), certified, head, moves...)
 	sn.payments = int(r.PaymentsBetween(s.seq()+1, head.closing().Seq)) // They count towards the next checkpoint, like those that are replayed.
 	r.markBase()
 	return nil

@@ -240,3 +240,27 @@ func TestAFolderWithIncrementsOpensWithoutThemToo(t *testing.T) {
 		}
 	}
 }
+
+func TestAStartFromIncrementsKnowsTheHomesSinceItsCheckpoint(t *testing.T) {
+	const blocks = 30
+	_, leader, _ := moving(blocks)
+	node := chaintest.NewNetworkIn(chain.LatestProtocol, 4, blocks, 1000).NewNode(replica.Options{CheckpointEvery: 100, CheckpointPhase: 2, IncrementEvery: 3})
+	node.Follow(leader)
+	node.Restart()
+	if oldest := node.Slices.Oldest(); oldest != 2 {
+		t.Fatalf("it knows the homes only after partial block %d", oldest)
+	}
+	for seq := uint64(blocks); seq > 2; seq-- {
+		if _, err := cutAt(node, seq); err != nil { // That compares the homes with the header.
+			t.Fatal(err)
+		}
+	}
+}
+
+func TestIncrementsMayBeDeletedWhileOneIsBeingWritten(t *testing.T) {
+	v := newVault(t)
+	err := v.Store.WriteIncrement(1, func(io.Writer) error { return os.RemoveAll(filepath.Join(v.dir, "checkpoints", "increments")) })
+	if !errors.Is(err, store.ErrAbandoned) || v.Store.Err() != nil {
+		t.Errorf("the write gave %v, and the store has %v", err, v.Store.Err())
+	}
+}

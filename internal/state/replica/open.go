@@ -95,9 +95,12 @@ func (o *Options) hashesKept() uint64 {
 	return cmp.Or(o.RetainHashes, 90*PartialsPerDay)
 }
 
-// startAt makes a ledger's block the whole chain in memory. At the genesis, the head is empty.
-func (r *Writer) startAt(l *ledger.Ledger, b backlog, from *snapshotHead) {
+// startAt makes a ledger's block the whole chain in memory. At the genesis, the head is empty. Any moves lead up to that block.
+func (r *Writer) startAt(l *ledger.Ledger, b backlog, from *snapshotHead, moves ...*slicing.SavedMoves) {
 	homes := slicing.NewDirectory(b.base.Seq, l.Homes, r.sideBySide)
+	for _, earlier := range slices.Backward(moves) {
+		homes = homes.Recalling(earlier)
+	}
 	r.start(&Executed{Frame: chain.Frame{Header: b.base}, governance: l.Base().Governance(), layer: l.Base(), homes: homes}, from.ancestors, from.anchor)
 	r.backlog, r.Snapshots.captured = b, nil
 	lock := r.ledgerLocks()

@@ -106,7 +106,9 @@ func (f *checkpointFolder) Checkpoints() ([]Checkpoint, error) {
 			continue
 		}
 		info, err := entry.Info()
-		if err != nil {
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		} else if err != nil {
 			return nil, err
 		}
 		list = append(list, Checkpoint{Seq: seq, Size: int(info.Size())})

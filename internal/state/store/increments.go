@@ -1,6 +1,8 @@
 package store
 
 import (
+	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -44,7 +46,11 @@ func (f incrementFolder) WriteCheckpoint(seq uint64, content Content) error {
 	if err := os.MkdirAll(f.dir, 0o755); err != nil {
 		return err
 	}
-	return f.checkpointFolder.WriteCheckpoint(seq, content)
+	err := f.checkpointFolder.WriteCheckpoint(seq, content)
+	if errors.Is(err, fs.ErrNotExist) { // An operator may delete them at any time.
+		return ErrAbandoned
+	}
+	return err
 }
 
 func (f *folder) Increments() Files { return f.increments }
