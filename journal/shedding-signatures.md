@@ -65,4 +65,4 @@ A real validator whose whole process stopped for 88% of the time, at 9,000 a sec
 
 One that sheds shows a partial block only after its lock, so it is never within 70 ms of the beat. It still executes every payment, serves its lane and computes roots: a host too slow for those falls behind all the same.
 
-Catching up is now all execution. On the loop, 87% of the profile was the ledger's, 6% merging, and under 3% the protocol and the store. With stolen threads it also waited for a quarter of the time at the barrier that ends the previews.
+Catching up is now all execution. On the loop, 87% of the profile was the ledger's, 6% merging, and 7% all else. With stolen threads it also waited for a quarter of the time at the barrier that ends the previews.
