@@ -231,6 +231,9 @@ func (f *Fetcher) watchSource(now time.Duration) {
 		f.beginSpell(now)
 	}
 	source, waited, spell := &f.peers.Peers[f.source], now-f.askedAt, now-f.since
+	if f.follows() && f.excuses(waited) {
+		return
+	}
 	gained := time.Duration(f.chain.Locked()-f.from) * chain.PartialInterval
 	timeout := min(max(f.since-f.levelAt, AnswerTimeout, f.patience), longestTimeout)
 	// One that has plenty to give is judged soon, between two answers, when leaving it throws nothing away.
@@ -256,6 +259,19 @@ func (f *Fetcher) watchSource(now time.Duration) {
 	case f.unanswered > 0 && waited > drySpell+source.Distance() && f.peers.Responsive(f.source) && !f.peers.Queueing():
 		f.askAgain(&Request{Seq: f.next, Locked: f.chain.Locked(), Snapshot: f.chain.Download().Resume()})
 	}
+}
+
+// excuses reports whether our own slow host explains whatever seems wrong with the source. Its stalls make every peer seem
+// dead, and hold up what has arrived. To leave would throw that away, and begin again on a cold connection.
+func (f *Fetcher) excuses(waited time.Duration) bool {
+	switch {
+	case waited == 0 && len(f.answers) > 0:
+		return true
+	case waited > idleTimeout || !f.peers.Limps:
+		return false
+	}
+	sound := f.peers.Responsive(f.source) && !f.isUnfit(f.source) && f.offers[f.source] > f.chain.Locked()
+	return !f.peers.HasMajority() || sound && f.unanswered == 0 && waited > AnswerTimeout
 }
 
 // sendsNothing reports whether the way from our source is idle. An answer that was slow to pass it would hold up the source's statuses.

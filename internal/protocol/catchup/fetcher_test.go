@@ -18,10 +18,12 @@ import (
 type stage struct {
 	t       *testing.T
 	now     time.Duration
+	env     *env.Env
 	monitor *health.Monitor
-	// reports are what the peers say of their load.
-	reports [6]health.Report
-	sent    []sent
+	// reports are what the peers say of their load, and progress of their logs.
+	reports  [6]health.Report
+	progress health.Progress
+	sent     []sent
 }
 
 type sent struct {
@@ -30,7 +32,8 @@ type sent struct {
 }
 
 func newStage(t *testing.T) *stage {
-	s := &stage{t: t, now: time.Minute, monitor: health.NewMonitor(&env.Env{Network: chaintest.NewNetwork(6, 1, 0).Genesis.Network, Boot: 1})}
+	s := &stage{t: t, now: time.Minute, env: &env.Env{Network: chaintest.NewNetwork(6, 1, 0).Genesis.Network, Boot: 1}}
+	s.monitor = health.NewMonitor(s.env)
 	s.pass(0)
 	return s
 }
@@ -47,7 +50,7 @@ func (s *stage) pass(d time.Duration) {
 
 func (s *stage) hear(from chain.Validator, sentAt time.Duration, echo health.Echo) {
 	status := health.Status{Heartbeat: health.Heartbeat{SentAt: sentAt}, Load: s.reports[from]}
-	s.monitor.Hear(from, &status, &health.Ack{Echo: echo}, health.Progress{}, s.now)
+	s.monitor.Hear(from, &status, &health.Ack{Echo: echo}, s.progress, s.now)
 }
 
 func (s *stage) send(to chain.Validator, m Message) []byte {

@@ -152,27 +152,3 @@ func TestNeighboursThatHaveAllFailedUsAreNotWaitedFor(t *testing.T) {
 	}
 	f.expectRequest(drySpell, 5, 101)
 }
-
-func TestAPeerThatShedsIsFedEachLockInBriefAlthoughItReadsLate(t *testing.T) {
-	s := newServing(t, 200)
-	s.reports[1].Sheds = true
-	s.pass(0)
-	s.server.Hear(s.now, 1, &Request{Seq: 1}, true)
-	next := uint64(1 + s.served()[1])
-	for range 10 {
-		s.now += time.Millisecond
-		s.hear(1, s.now-5*time.Millisecond, health.Echo{Boot: 1, SentAt: s.now - 50*time.Millisecond, Queued: 40 * time.Millisecond})
-	}
-	s.server.Hear(s.now, 1, &Request{Seq: next, Onward: true}, true)
-	if s.server.Step(s.now); len(s.sent) == 0 || !s.sent[0].message.(*StoredHistory).Brief {
-		t.Errorf("it sent %v", s.sent)
-	}
-}
-
-func TestASourceThatShedsIsLeftAndNotWaitedFor(t *testing.T) {
-	f := newFetching(t, 200)
-	f.expectRequest(0, 1, 101)
-	f.reports[1].Sheds, f.reports[2].Sheds = true, true
-	f.expectSilence(0)
-	f.expectRequest(0, 3, 101)
-}

@@ -21,6 +21,8 @@ const (
 	leastWindow, windowBytes, WindowAnswers = 16 << 10, 8 << 20, 16
 	// An answer that takes slowAnswer longer than the round trip to be acknowledged has waited in a queue.
 	slowAnswer = 200 * time.Millisecond
+	// A peer that sheds is kept sheddingAnswers ahead, however late its word comes. That waits for its processors, which must never wait for us.
+	sheddingAnswers = 6
 	// fullLinkRest is well within the second for which an asker waits.
 	fullLinkRest = 400 * time.Millisecond
 	// A validator feeds FanOut peers at once. It turns others away, but none for longer than AnswerTimeout.
@@ -158,7 +160,7 @@ func (s *Server) Step(now time.Duration) (wake time.Duration) {
 	for v := range s.feeds {
 		f, asker := &s.feeds[v], &s.peers.Peers[v]
 		more := f.open(now) && f.next <= s.locked() || f.snapshot.hasMore()
-		if f.wants == nil && (!more || now < f.restUntil || !f.hasRoom()) {
+		if f.wants == nil && (!more || now < f.restUntil || !f.hasRoom() && !s.keepsAhead(chain.Validator(v))) {
 			continue
 		}
 		if asker.PaidUpAt <= now {
@@ -167,6 +169,12 @@ func (s *Server) Step(now time.Duration) (wake time.Duration) {
 		wake = min(wake, max(asker.PaidUpAt, now))
 	}
 	return wake
+}
+
+// keepsAhead reports whether a peer is due another answer of history, whatever the window.
+func (s *Server) keepsAhead(v chain.Validator) bool {
+	f := &s.feeds[v]
+	return s.peers.Flow.PeerSheds(v) && f.snapshot == nil && len(f.unheard) < sheddingAnswers
 }
 
 func (s *Server) locked() uint64 { return s.replica.Locked().Header.Seq }
