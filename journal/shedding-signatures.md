@@ -17,7 +17,7 @@ Beyond 16 it was sent nothing and gained again. So it hovered at 1.6 s, where it
 | Use the [backoff for thin links](backing-off-a-thin-link.md) as it is | Not built. That closes the lane, calls the node stale, and pauses even history while heartbeats seem to queue, which on a stolen host they always do. |
 | **Shed:** ask for no sub-blocks, and keep a feed of receipts open at the head | Chosen. It travels as a full backoff without `Recovering`, so version 5's first builds already do their part. One run with such peers bore that out. |
 | Feed it receipts before they are locked | Not built. It would save the 70 ms of a lock, but a validator would need a second way to extend and revoke its log. |
-| Put off state roots while shedding | Not built. On hosts they take about 1 µs a payment. But a validator that has merged past a block can never vote for that block's root, and the chain may need it at any moment. Its increments need roots too. |
+| Put off state roots while shedding | Not built. They were 9% of a laggard's profile on hosts, beside its loop. It could safely wait for each root to be signed, as long as it merges no further meanwhile. But increments need roots, so its restart would replay far more. |
 
 **Nothing is given up against liars.** It takes only certified history, as before, and checks it as before. It never votes for what it has not checked, so each lock still means that a majority holds the signed payments.
 Fewer hold them than all, for as long as the load lasts, as was so with laggards before.
@@ -50,6 +50,15 @@ So it gains about a tenth on a stolen host, within the spread, and nothing on a 
 
 **A snapshot** needed a gap of 600 partial blocks, which at 100,000 a second is six million payments. Two million now suffice, if it is also the shorter. We chose that by estimate: fewer take seconds, and a snapshot leaves a gap to backfill.
 
+## On hosts
+
+With the first form of shedding, at 100,000 a second among 40, 90% of the validators showed the median partial block 60 ms after its beat. But one that lost 68% of its time still trailed by 6 s.
+It shed, and yet in the one second that was traced its loop waited for 94% of the time. In two other runs such validators took nothing in their first second of shedding, and changed their source every few seconds, with megabytes on their way.
+
+We inferred two causes from the code. The source opens its window only for acknowledgements that come within 200 ms, which such a host's seldom do, so it had one answer at a time. And the validator left its source whenever its own stall made that seem dead, or an answer took a second.
+**A source now keeps six answers ahead of a peer that sheds, and that peer excuses what its own stalls explain.** Stops of 8 ms had been too short to show either.
+With stops of 80 ms for 80% of the time, at 18,000 a second on two cores of a busy machine, the median lag was 227 and 235 ms, against 353 and 366. The p99 was 642 and 1,124, against 1,036 and 1,076.
+
 ## Wrong guesses
 
 - **That a validator may lead as soon as it is level again.** In the simulator three of ten could check half of the load. After a trial began, their backlog was small for a moment, and the longest gap between final blocks rose from 513 to 817 ms. We inferred that one had been named as the successor. One that has shed now takes no turn for 10 s. The next run, with a third for the half, had 513 again.
@@ -63,6 +72,6 @@ A real validator whose whole process stopped for 88% of the time, at 9,000 a sec
 
 ## What stands in the way
 
-One that sheds shows a partial block only after its lock, so it is never within 70 ms of the beat. It still executes every payment, serves its lane and computes roots: a host too slow for those falls behind all the same.
+One that sheds shows a partial block only after its lock, so it is never within 70 ms of the beat. It still executes every payment, serves its lane and computes roots: a host too slow for those falls behind all the same. While it trails, its lane answers `behind` to a new key, as before.
 
 Catching up is now all execution. On the loop, 87% of the profile was the ledger's, 6% merging, and 7% all else. With stolen threads it also waited for a quarter of the time at the barrier that ends the previews.
