@@ -30,7 +30,7 @@ func BenchmarkTakingRetailHistory(b *testing.B) {
 		b.Run(node, func(b *testing.B) {
 			var took, cpu time.Duration
 			for b.Loop() {
-				n := history.network.NewNodeIn(b.TempDir(), replica.Options{SideBySide: parallel.For, CheckpointEvery: never, LazyRoots: node == "reader"})
+				n := history.network.NewNodeIn(b.TempDir(), replica.Options{SideBySide: parallel.For, InOrder: parallel.InOrder, CheckpointEvery: never, LazyRoots: node == "reader"})
 				runtime.GC()
 				began, cpuBefore := time.Now(), processorTime()
 				pprof.Do(b.Context(), pprof.Labels("node", node), func(ctx context.Context) { history.feed(ctx, b, n) })
