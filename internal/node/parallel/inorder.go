@@ -2,18 +2,17 @@ package parallel
 
 import (
 	"runtime"
-	"sync"
+	"sync/atomic"
 	"time"
 )
 
 // leastPatience keeps the scheduler's own delays from passing for a processor that has stopped.
 const leastPatience = 500 * time.Microsecond
 
-// InOrder has the items 0 to n-1 prepared side by side, and makes the calls that this returns, one at a time and in order.
-// Whichever goroutine completes the next item makes them.
+// InOrder has the items 0 to n-1 prepared side by side, and makes the calls that this returns, in order and on the caller's goroutine.
 //
-// A shared host stops single processors for milliseconds. So an item that takes twice as long as the quickest is prepared again by
-// another. One of the results is dropped, and prepare may still be running when InOrder returns.
+// A shared host stops single processors for tens of milliseconds. So the caller waits for no helper: if an item takes twice as long as
+// the quickest, it prepares that again. One of the two results is dropped, and prepare may still be running when InOrder returns.
 // The items should be about equally large, though the last may be smaller.
 func InOrder(n int, prepare func(item int) (use func())) {
 	inOrder(n, runtime.GOMAXPROCS(0)-1, prepare)
@@ -23,97 +22,74 @@ func inOrder(n, helpers int, prepare func(item int) (use func())) {
 	if n == 0 {
 		return
 	}
-	p := &pipeline{prepare: prepare, items: make([]item, n), done: make(chan struct{})}
-	for range min(n-1, helpers) {
-		go p.work()
+	p := &pipeline{prepare: prepare, items: make([]item, n), started: time.Now()}
+	for i := range p.items {
+		p.items[i].ready = make(chan func(), 1)
 	}
-	for {
-		select {
-		case <-p.done:
-			return
-		case <-p.work():
-		}
+	p.next.Store(1) // The first item is the caller's, which so learns how long one takes.
+	for range min(n-1, helpers) {
+		go func() {
+			for p.prepareNext() {
+			}
+		}()
+	}
+	p.timed(0)()
+	for i := 1; i < n; i++ {
+		p.await(i)()
 	}
 }
 
 type pipeline struct {
 	prepare func(item int) (use func())
-	done    chan struct{}
-
-	mu    sync.Mutex
-	items []item
-	// fresh is the first item that nobody has taken, and unused the first whose use has not ended.
-	fresh, unused int
-	quickest      time.Duration
+	items   []item
+	started time.Time
+	// next is the first item that nobody has taken, and quickest the least time that one has needed.
+	next, quickest atomic.Int64
 }
 
 type item struct {
-	takenAt time.Time
-	ready   bool
-	use     func()
+	// takenAt counts from the pipeline's start, and is 0 until the item's helper has looked at the clock.
+	takenAt atomic.Int64
+	ready   chan func()
 }
 
-// work prepares items while any is due. It returns a channel that says when the next will be, or nil if none will.
-func (p *pipeline) work() <-chan time.Time {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for {
-		now := time.Now()
-		i, wait := p.next(now)
-		if i == len(p.items) {
-			return nil
-		} else if wait > 0 {
-			return time.After(wait)
-		}
-		p.items[i].takenAt, p.fresh = now, max(p.fresh, i+1)
-		p.mu.Unlock()
-		use := p.prepare(i)
-		took := time.Since(now)
-		p.mu.Lock()
-		if i < len(p.items)-1 && (p.quickest == 0 || took < p.quickest) {
-			p.quickest = took
-		}
-		p.offer(i, use)
+// prepareNext reports whether an item was left.
+func (p *pipeline) prepareNext() bool {
+	i := int(p.next.Add(1)) - 1
+	if i < len(p.items) {
+		p.items[i].ready <- p.timed(i)
 	}
+	return i < len(p.items)
 }
 
-// next returns the first item that is overdue, or else a fresh one, or else the one that will be overdue soonest.
-func (p *pipeline) next(now time.Time) (best int, wait time.Duration) {
-	best = len(p.items)
-	for i := p.unused; i < p.fresh; i++ {
-		if p.items[i].ready {
+func (p *pipeline) timed(i int) (use func()) {
+	takenAt := time.Since(p.started)
+	p.items[i].takenAt.Store(max(int64(takenAt), 1))
+	use = p.prepare(i)
+	if took, least := int64(time.Since(p.started)-takenAt), p.quickest.Load(); i < len(p.items)-1 && (least == 0 || took < least) {
+		p.quickest.CompareAndSwap(least, took)
+	}
+	return use
+}
+
+// await returns an item's result. Meanwhile it prepares later items, or this one if it is overdue.
+func (p *pipeline) await(i int) (use func()) {
+	it := &p.items[i]
+	for len(it.ready) == 0 {
+		takenAt, now := time.Duration(it.takenAt.Load()), time.Since(p.started)
+		if takenAt == 0 {
+			takenAt = now
+		}
+		left := takenAt + 2*time.Duration(p.quickest.Load()) + leastPatience - now
+		if left > 0 && p.prepareNext() {
 			continue
 		}
-		left := 2*p.quickest + leastPatience - now.Sub(p.items[i].takenAt)
-		if p.quickest == 0 {
-			left = leastPatience
-		}
-		if left <= 0 {
-			return i, 0
-		} else if best == len(p.items) || left < wait {
-			best, wait = i, left
+		select {
+		case use = <-it.ready:
+			return use
+		case <-time.After(left):
+			return p.prepare(i)
 		}
 	}
-	if p.fresh < len(p.items) {
-		return p.fresh, 0
-	}
-	return best, wait
-}
-
-// offer uses an item if its turn has come, and then all the ready ones that follow. It lets go of the lock meanwhile.
-func (p *pipeline) offer(i int, use func()) {
-	if p.items[i].ready {
-		return
-	}
-	p.items[i].ready, p.items[i].use = true, use
-	for ; i == p.unused && p.items[i].ready; i++ {
-		use = p.items[i].use
-		p.mu.Unlock()
-		use()
-		p.mu.Lock()
-		if p.unused++; p.unused == len(p.items) {
-			close(p.done)
-			return
-		}
-	}
+	return <-it.ready
 }
