@@ -76,8 +76,6 @@ type stint struct {
 	// repeats counts the other workers that have been given it since, and triedAt is when the latest was.
 	repeats int
 	triedAt time.Time
-	// queued says that the latest is an express worker which has yet to get a processor. Another would wait just as long.
-	queued bool
 }
 
 func newBatcher[T any](limit int, linger time.Duration, check func(*chain.Batch, []T) func()) *batcher[T] {
@@ -213,10 +211,8 @@ func (b *batcher[T]) work(ctx context.Context, w worker[T], finished chan<- work
 	for {
 		select {
 		case job := <-w.jobs:
-			if b.begin(job) {
-				if deliver := b.check(&batch, job.items); b.finish(job) {
-					deliver()
-				}
+			if deliver := b.check(&batch, job.items); b.finish(job) {
+				deliver()
 			}
 			finished <- w
 		case <-ctx.Done():
@@ -225,21 +221,11 @@ func (b *batcher[T]) work(ctx context.Context, w worker[T], finished chan<- work
 	}
 }
 
-// begin reports false if another worker has finished the job meanwhile.
-func (b *batcher[T]) begin(next job[T]) bool {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	next.triedAt, next.queued = time.Now(), false
-	return slices.ContainsFunc(b.running, next.is)
-}
-
-func (j job[T]) is(other job[T]) bool { return j.stint == other.stint }
-
 // finish reports whether the worker is the first to be done with its job.
 func (b *batcher[T]) finish(done job[T]) (first bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	i := slices.IndexFunc(b.running, done.is)
+	i := slices.IndexFunc(b.running, func(j job[T]) bool { return j.stint == done.stint })
 	if i < 0 {
 		return false
 	}
@@ -259,7 +245,7 @@ func (b *batcher[T]) take(idle int, express bool) (next job[T], forExpress bool,
 	}
 	if next, forExpress, wait = b.share(idle, express); next.items != nil {
 		now := time.Now()
-		next.takenAt, next.triedAt, next.queued, b.running = now, now, forExpress, append(b.running, next)
+		next.takenAt, next.triedAt, b.running = now, now, append(b.running, next)
 		return next, forExpress, 0
 	}
 	next, untilOverdue := b.overdue()
@@ -300,12 +286,9 @@ func (b *batcher[T]) overdue() (again job[T], wait time.Duration) {
 		if j.repeats+1 == mostAttempts || !slices.ContainsFunc(j.items, b.urgent) {
 			continue
 		}
-		left := leastPatience + 2*time.Duration(j.signatures)*b.quickest
-		if !j.queued {
-			left -= time.Since(j.triedAt)
-		}
+		left := leastPatience + 2*time.Duration(j.signatures)*b.quickest - time.Since(j.triedAt)
 		if left <= 0 {
-			j.repeats, j.queued = j.repeats+1, true
+			j.repeats, j.triedAt = j.repeats+1, time.Now()
 			return j, 0
 		}
 		wait = min(wait, left)

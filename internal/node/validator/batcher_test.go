@@ -133,21 +133,3 @@ func TestOnlyABacklogGoesToLowlyWorkersAndOneProcessorIsLeftOver(t *testing.T) {
 		}
 	})
 }
-
-func TestABatchIsNotRepeatedWhileItWaitsForAProcessorOrOnceItIsDone(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		b := newBatcher[int](1<<20, 0, nil)
-		b.urgent, b.quickest = func(int) bool { return true }, time.Microsecond
-		b.add(0, fullBatch)
-		first, _, _ := b.take(1, true)
-		time.Sleep(hiccup)
-		if again, _, _ := b.take(1, false); again.items != nil {
-			t.Fatal("it was repeated before it had begun")
-		}
-		b.begin(first)
-		time.Sleep(hiccup)
-		if again, _, _ := b.take(1, false); again.items == nil || !b.finish(first) || b.begin(again) {
-			t.Errorf("its repeat is %v, and was not called off", again.items)
-		}
-	})
-}
