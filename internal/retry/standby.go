@@ -115,7 +115,12 @@ func (s *Standby) Heard(event *api.Event, now time.Duration) {
 	if s.other.hear(event, now) {
 		s.early = max(s.early-tolerated, 0)
 	}
-	if event.Stale || event.Type == api.EventEnded {
+	// A slow standby is never moved to, and neighbours tend to be slow together. So the first few give way at once.
+	unfit := event.Slow && s.nodes > 2
+	if unfit && s.failures < min(s.nodes-1, mostCandidates) {
+		s.renewAt = now
+	}
+	if unfit || event.Stale || event.Type == api.EventEnded {
 		return
 	}
 	s.renewAt = now + standbyPatience

@@ -1,7 +1,7 @@
 // It follows standby.go in the Go package internal/retry, rule for rule. All times are in milliseconds.
 
 import type { NodeEvent, SubscribeParams } from "./api.js";
-import { LEAD } from "./watchdog.js";
+import { LEAD, MOST_CANDIDATES } from "./watchdog.js";
 
 /** The time between two partial blocks. */
 export const PARTIAL_MS = 100;
@@ -136,7 +136,10 @@ export class Standby {
   heard(event: Told, now: number): void {
     this.#reckon(now);
     if (this.#other.hear(event, now)) this.#earlyMs = Math.max(this.#earlyMs - TOLERATED_MS, 0);
-    if (event.stale || event.type === "ended") return;
+    // A slow standby is never moved to, and neighbours tend to be slow together. So the first few give way at once.
+    const unfit = event.slow && this.count > 2;
+    if (unfit && this.#failures < Math.min(this.count - 1, MOST_CANDIDATES)) this.#renewAt = now;
+    if (unfit || event.stale || event.type === "ended") return;
     this.#renewAt = now + STANDBY_PATIENCE_MS;
     if (this.#other.node === (this.#present.node === 0 ? 1 : 0)) this.#failures = 1;
     else if (now >= this.#chosenAt + LONGEST_REST_MS) [this.#renewAt, this.#failures] = [now, 0]; // A nearer one may be back.

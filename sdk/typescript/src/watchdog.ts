@@ -17,7 +17,7 @@ const LONE_SILENCE_MS = 1250;
 /** Bounds the pauses between rounds of questions, which double while the whole chain stands still. */
 const LONGEST_PAUSE_MS = 2000;
 /** How many other nodes are asked at first. */
-const MOST_CANDIDATES = 3;
+export const MOST_CANDIDATES = 3;
 
 /** Chooses the other nodes to ask in a silence. */
 export class Candidates {
