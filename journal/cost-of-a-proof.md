@@ -59,7 +59,20 @@ Below its capacity, a lone validator spent 27 µs on a purchase's two questions 
 
 - **That the proof of absence was the cause.** With it cheap, the rush still failed. The client was out of processors from polling, so its questions came late, and late questions read the disk.
 - **That shops lose time at a stalling read node.** With five validators and two read nodes at 1,000 a second, the p99 was 118 ms. Stopping a read node for half of the time, 60 ms at once, made that 119, and for a tenth, 300 ms at once, 122.
-  The same stalls of a validator gave 127 and 122, with 150 and 129 in the worst lane. Those are single runs. We changed nothing. A shop with a busy stream, which must fetch a backlog when it moves, was not measured.
+  The same stalls of a validator gave 127 and 122, with 150 and 129 in the worst lane. Those are single runs. It takes two such nodes: see below.
+
+## A shop between two slow read nodes
+
+On 71 hosts one site had a p99 of 419 ms, and the others 197 to 257. Its two read nodes lost 58 and 25% of their time. Each is the other's standby, and a standby that says `slow` is never moved to, but was kept for good.
+Now it is replaced by the next node. Here two of three read nodes were stopped for 58 and 45% of the time, 50 ms at once, at 600 purchases a second. The runs alternated on four cores.
+
+| p99 of 'paid', ms | before | after |
+|---|---|---|
+| with the cores to themselves | 165 / 169 | 121 / 120 |
+| beside a run of tests on the same cores | 165 / 169 | 207 / 163 |
+| with stops of 120 ms, for 58 and 30% of the time | 121 / 120 | 121 / 120 |
+
+We take the last row to mean that a silence had already driven the shops away. The second is not explained: the third node may have been slow too. A shop with a busy stream, which must fetch a backlog when it moves, was not measured.
 
 ## What stands in the way
 
