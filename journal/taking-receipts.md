@@ -66,10 +66,21 @@ The benchmark with 12 s of history, in thousands a second, on the same machine. 
 The last three are within the noise here, where the ledger nearly fits in the caches. I had expected 7% from fetching early, by a profile on a busy machine with smaller ones.
 Runs of 64 gain 6%, but would wake other processors for 200 payments. They were not tried on a read node, and are not in.
 
-The merge's locks, the radix sort and the single reading were not timed apart on the quiet machine. In profiles on a busy one, sorting fell from 260 ns a payment to 60, and `Adopt` from 90 to 25.
+Here each row adds to the one above, with 10 s of history.
 
-**Letting any processor go on.** Nodes now preview an overdue run again, and execute all runs on the caller. In a variant, whoever completes the next run executes it, and any helper takes over.
-With steal on a busy machine it gave 240 and 233 thousand a second, against 223 for the caller's way and 219 and 207 for neither. That was too little to judge. It is the commit "parallel: let whoever completes the next item use it", and the next one removes it.
+| | sound cores | µs a payment | with steal |
+|---|---|---|---|
+| e2c69567 | 575, 600, 544 | 6.8, 6.5, 7.0 | 211, 181, 196 |
+| the merge's locks (da9998c2) | 727, 697, 777 | 6.3, 6.6, 6.4 | 245, 208, 219 |
+| shortcuts, early fetching, short runs and the sort (fcf48827) | 921, 949, 865 | 5.5, 5.5, 5.9 | 263, 235, 257 |
+| one reading, and the slices beside the execution (88f36dac) | 1,067, 1,105, 1,040 | 5.5, 5.2, 5.4 | 287, 275, 314 |
+| fewer copies, fewer jobs in a merge, and lists read before they are written (138bbbcd) | 1,022, 960, 1,026 | 5.3, 5.6, 5.4 | 310, 306, 283 |
+| a new bucket is sized like the one before (f201e81c) | 1,077, 1,016, 1,104 | 5.2, 5.4, 5.1 | 302, 302, 320 |
+| overdue runs are previewed again, and the caller executes (05ae4ebf) | 1,110, 1,079, 1,080 | 5.4, 5.4, 5.4 | 321, 317, 338 |
+| whoever completes the next run executes it (82b8b508) | 1,017, 1,057, 1,030 | 5.5, 5.2, 5.4 | 324, 317, 345 |
+
+The fifth row was meant for read nodes. Here it gained nothing, and on sound cores all three runs are about 6% slower. That row also takes in other work on the chain, and I did not trace it.
+I had expected the last to gain half again under steal. It gained nothing, and 50ce6c04 removes it. The sort was not timed alone: in profiles it fell from 260 ns a payment to 60.
 
 ## Where the time goes
 
@@ -90,7 +101,7 @@ No function has over 6% any more. On idle cores the loop takes 930 ns a payment:
 ## What stands in the way
 
 - **On sound cores, the money in order.** Its 620 ns cap the rate at 1.6 million. A real process also faults its heap in, saves a checkpoint, indexes requests and fetches sub-blocks, and so gets three quarters of the benchmark's rate.
-- **With steal, waiting for runs.** That was 1,500 to 1,700 of the loop's 3,000 to 3,500 ns, while under two of the 3.6 cores that were left did any work.
+- **With steal, waiting for runs.** Before overdue runs were previewed again, which gained only 6%, that was 1,500 to 1,700 of the loop's 3,000 to 3,500 ns, while under two of the 3.6 cores that were left did any work.
   I guess that helpers come late, because Go wakes its threads one after another, and each may be stopped. Keeping all awake with loops that yield gave a third of the rate, on an overloaded machine, so the guess is untested.
 - **On a read node, all the rest.** On hosts at 100,000 a second, executing took 3.6 of 9.3 µs. Merging took 1.1, decoding 0.8, the shops' streams and answers 0.8, the scheduler 0.6, roots 0.5, links 0.4 and the disk 0.4.
   Getting to 6 µs would take a third off each.
