@@ -142,6 +142,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: co
 ## Speed
 
 - **Open:** [Backing off a thin link](backing-off-a-thin-link.md). Validators behind a thin link ask for no sub-blocks, its read nodes keep to one stream, and its shops come home.
+- **Open:** [What a real client costs beside the load's wallets](cost-of-a-proof.md). Questions and proofs in binary, each anchor once for a connection, a crowd's absences together, and a line for purchases without room.
 - **Open:** [Mending the brakes](mending-the-brakes.md). Crowds after a halt or a rush are spread and paced. Small MTUs and floods of questions get fewer payments refused. For longer routes and slow syncs that is unproven.
 - **Open:** [Refusals and lost replies on slow hosts](refusals-on-slow-hosts.md). A slow validator's own backlog does not shut its window. A wallet hears of a forwarded send before it gives its node up.
 - **Open:** [What stolen time did on hosts, and what it did not](stolen-hosts.md). Why cards collapsed on hosts; choosing a successor by how fast it follows; short steps for a slow loop.
@@ -176,13 +177,14 @@ A new entry begins with its title, an empty line, and a line such as `> Area: co
 - [Up to 100 million accounts at 25,000 a second](growth-before-0.2.md). Earlier builds' runs with up to 100 million accounts, and for two hours.
 - [Many accounts, and a long history](growth-runs.md). The first runs with 300 million accounts; an archive that joins; verifying.
 - [Kestrel on separate hosts](hosts-before-0.2.md). Earlier builds on separate hosts: 30 minutes, 3,964 read nodes, and faults.
-- [A start that replays one second](increments.md). A validator saves what each block has changed in its ledger, and a start lays that over the checkpoint. The slowest start at 100,000 a second fell from 11 s to under 1.5.
+- [A start that replays one second](increments.md). A node saves what each block has changed in its ledger, and a start lays that over the checkpoint. The slowest start at 100,000 a second fell from 11 s to under 1.5.
 - [How fast the index is](index-runs.md). Earlier builds of the index: keeping up, queries and webhooks.
 - [Lanes that trail, and other needless refusals](lanes-that-trail.md). A lane stays open while the chain runs ahead of its validator. A receiver's stall is no queue, and full links keep a gateway in its lane.
 - [Links measured by lateness](lateness.md). Links are measured by how late sub-blocks arrive. That replaced those rules.
 - [The ledger on all cores, with only the money in order](ledger-side-by-side.md). Look-ups, trials of payments and the state root run on all cores. Only the money moves in order.
 - [Limits of scale](limits-of-scale.md). Estimates, from 0.1's costs, for a million payments a second and for 100 validators.
 - [Validators that limp](limping-validators.md). A validator measures its own stalls, and the others route around it. A deposed proposer does not succeed itself.
+- [What a live validator spends beside the ledger](live-cost.md). Profiles of 40 validators on hosts: three small gains, what was not worth building, and why 17 µs is still out of reach.
 - [Can a node have its reserve without a setting?](memory-for-a-rush.md). The reserve stays a setting, since taking it once a rush has begun does harm. Both were built.
 - [Merging beside execution](merging-beside-execution.md). A layer hides what its merge overwrites, so executions read on without a lock.
 - [Real networks](networks-before-0.2.md). Earlier builds with packet loss and thin links.
@@ -204,6 +206,8 @@ A new entry begins with its title, an empty line, and a line such as `> Area: co
 - [Links with short queues](short-queues.md). A short queue drops instead of delaying, so repairs counted as lateness, and full links got no parity. Superseded.
 - [Spreading sub-blocks](spreading.md). Quiet lanes send directly, and busy ones through relays. Three designs were run on separate hosts.
 - [Streams that stalled every ten seconds](stalled-streams.md). BBR held busy streams up every ten seconds, so nodes ask for CUBIC.
+- [Not waiting for a stolen core](stolen-cores.md). Where a validator waits for one processor, by traces from shared hosts. Overdue work is repeated, and checks left their own threads.
+- [Taking partial blocks from receipts](taking-receipts.md). Every rule is still checked, but a sale follows its outline, and a merge waits for execution only twice a block.
 - [The whole target on separate hosts](target-on-hosts.md). The whole target for ten minutes on 82 hosts, each failure, a loss of power, and overloads.
 - [Where the slowest 1% of payments wait](the-slowest-percent.md). At high rates payments waited for fresh memory and for handovers. Nodes can reserve their heap, and a successor asks for votes while it syncs.
 - [Three versions and CometBFT on one machine](three-versions-and-cometbft.md). 0.2, 0.1, the first working version and CometBFT in one sitting.
@@ -221,6 +225,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: co
 - [A cheaper load](cheaper-load.md). Cards and added keys sign without a curve, keys are derived before the start, and what still keeps the load above 12 µs.
 - [An independent check of growing networks under load](checking-growth.md). An independent check of growing networks under load: no wrong answer, but a slow minority makes the rest refuse.
 - [Checking recovery](checking-recovery.md). A coarse model and two storms for recovery. The model found a fork: a marker outlived the witnesses of a move.
+- [Checking histories side by side](checking-side-by-side.md). A check of millions of refusals, several times as quick.
 - [A checker that neither flakes nor flatters](checking.md). A checker that neither flakes nor flatters.
 - [Wrong clocks and reboots on real processes](clock-and-reboot-faults.md). Wrong clocks and rebooted hosts in `bench`, and why a wrong clock excuses nothing.
 - [An archive that verifies must be the one just taken, and whole](damaged-archives.md). What `verify` did with each kind of damage to a data folder.
@@ -248,6 +253,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: co
 - [The simulator](simulator.md). The seeded simulator, and the bugs that it found.
 - [Stalls, and a check of many faults](stalls-and-many-faults.md). The fault `stall`, and an index of faults for the check.
 - [Making the tests take less time](test-time.md). Running the tests side by side without starving those on the real clock.
+- [The load's own delay](the-loads-own-delay.md). How a report tells a slow host of load from a slow chain, and what that showed on shared hosts.
 - [The trace of waits](trace-of-waits.md). Where payments wait, from notes about sub-blocks and partial blocks alone.
 - [Tests of whole nodes on a virtual clock](virtual-time.md). Whole nodes under `testing/synctest`, on a network in memory, and whether any test became weaker.
 

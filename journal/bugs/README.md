@@ -293,6 +293,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [A damaged segment made an archive exit at every start](damaged-segment-makes-an-archive-crash-for-ever.md).
 - [One damaged table cost the only archive final blocks](damaged-table-costs-the-only-archive-blocks.md).
 - [A node exited after it had set a damaged table aside](damaged-table-fails-start.md).
+- [Deleting the increments could stop a running node](deleting-increments-stopped-a-node.md).
 - [A validator that was down could be removed although it alone kept the old blocks](down-validator-retained-more.md).
 - [A backup without any block verified](empty-backup-verifies.md).
 - [An ended chain's archive said for ever that a block was missing](ended-archive-misses-a-block-for-ever.md).
@@ -480,6 +481,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [A retry of one Ethereum transfer was refused as a second payment](honest-retry-is-taken-for-a-twin.md).
 - [An X25519 key in an HSM got an address](hsm-x25519-key-gets-an-address.md).
 - [A read node whose loop was stuck answered no send](hung-read-node-never-answers-sends.md).
+- [A start from an increment left sliced nodes with a gap](increments-forgot-the-homes.md).
 - [An index with a malformed setting exited with 1](index-settings-exit-with-1.md).
 - [A test of separate hosts failed now and then, although the node was right](isolated-validator-said-behind.md).
 - [An ended node had no receipt for a kept act in its last, open block](kept-act-in-open-block-has-no-receipt.md).
@@ -679,6 +681,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [A payout read 1.250 € as 1.25](payout-reads-1.250-as-1.25.md).
 - [A payout left out the rows between two quotation marks](payout-skips-rows-between-quotes.md).
 - [A payout took its own rows' ids on trust](payout-takes-its-own-ids-on-trust.md).
+- [The proofs of a crowd's expiries kept the chain overloaded](proofs-of-expiry-prolong-an-overload.md).
 - [A purchase's file could be seen half made](purchase-file-is-seen-half-made.md).
 - [A read node that had missed a forced restart could prove none of its earlier receipts](read-node-receipts-unprovable-after-a-forced-restart.md).
 - [The README's wallet was stuck after one scan](readme-wallet-is-stuck-after-one-scan.md).
@@ -976,6 +979,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - **Open:** [Verdicts are late while a validator rejoins on slow disks](known-slow-disks-late-verdicts.md).
 - **Open:** [Links that shrink still drop accepted payments](known-thin-links.md).
 - [A busy lane kept accepted payments past their last slot](a-busy-lane-kept-what-it-had-accepted.md).
+- [A busy neighbour starved the only checker of signatures](a-busy-neighbour-starved-the-only-checker.md).
 - [An overloaded chain skipped a slot, and dropped all that was due in it](a-late-chain-skipped-a-slot.md).
 - [A validator fetched nothing for three seconds after its link had recovered](a-late-source-stays-failed.md).
 - [A pause left a validator's links with small packets](a-pause-left-links-with-small-packets.md).
@@ -1036,3 +1040,4 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [The simulator took a restored permission for a double signature](simulator-restores-the-first-start-permission.md).
 - [A test stopped two validators whose reports its export needed](test-of-twins-stopped-two-reporters.md).
 - [Tests that could fail by chance](tests-that-failed-by-chance.md).
+- [The ledger's property test judged a partial block's refunds by two pasts](the-model-judged-refunds-by-two-pasts.md).
