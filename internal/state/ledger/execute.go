@@ -55,6 +55,7 @@ type execution struct {
 	// runs has the trials of each run of the previews, and triedOn their terms.
 	runs    []*trials
 	triedOn terms
+	idle    idleAttempts
 	// receipt and preview are those of the payment that is executing.
 	receipt *chain.Receipt
 	preview *preview

@@ -59,7 +59,7 @@ func (o *OpenLayer) run(receipts []chain.Receipt, parties []Parties, fill Fill, 
 		fill = func(first, end int) { x.ledger.Resolve(parties[first:first], receipts[first:end]) }
 	}
 	x.layer.widenFilter(o.count + len(receipts))
-	x.ledger.previewAll(o.untouched, receipts, parties, fill, func(first int, run *trials) {
+	x.previewAll(o.untouched, receipts, parties, fill, func(first int, run *trials) {
 		x.layer.warm(run.previews, run)
 		for i := first; i < first+len(run.previews) && err == nil; i++ {
 			outcome, reason := x.execute(&receipts[i], &run.previews[i-first], uint32(o.count+i))

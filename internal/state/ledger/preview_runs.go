@@ -37,10 +37,33 @@ type attempt struct {
 	parties  []Parties
 }
 
-var idleAttempts = sync.Pool{New: func() any { return new(attempt) }}
+// idleAttempts keeps an execution's attempts for its later runs. A sync.Pool would lose them at any time.
+type idleAttempts struct {
+	mu   sync.Mutex
+	list []*attempt
+}
+
+func (s *idleAttempts) get() *attempt {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.list) == 0 {
+		return new(attempt)
+	}
+	a := s.list[len(s.list)-1]
+	s.list = s.list[:len(s.list)-1]
+	return a
+}
+
+func (s *idleAttempts) put(a *attempt) {
+	clear(a.receipts) // They point into their partial block.
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.list = append(s.list, a)
+}
 
 // previewAll previews the payments side by side. Meanwhile it has each run executed, as soon as those before it have been.
-func (l *Ledger) previewAll(untouched *Layer, receipts []chain.Receipt, parties []Parties, fill Fill, execute func(first int, run *trials)) {
+func (x *execution) previewAll(untouched *Layer, receipts []chain.Receipt, parties []Parties, fill Fill, execute func(first int, run *trials)) {
+	l := x.ledger
 	runs, inOrder := make([]runState, (len(receipts)+previewRun-1)/previewRun), l.inOrder
 	if len(runs) < fewestSpreadRuns {
 		inOrder = inOrderOn(inTurn)
@@ -58,7 +81,7 @@ func (l *Ledger) previewAll(untouched *Layer, receipts []chain.Receipt, parties 
 		if !r.filled && fill != nil {
 			fill(first, end)
 		}
-		a := idleAttempts.Get().(*attempt)
+		a := x.idle.get()
 		r.filled, a.receipts, a.parties = true, append(a.receipts[:0], receipts[first:end]...), append(a.parties[:0], parties[first:end]...)
 		r.mu.Unlock()
 		a.previewOn(l, untouched)
@@ -67,7 +90,7 @@ func (l *Ledger) previewAll(untouched *Layer, receipts []chain.Receipt, parties 
 			r.executed = true
 			r.mu.Unlock()
 			execute(first, &a.trials)
-			idleAttempts.Put(a)
+			x.idle.put(a)
 		}
 	})
 }

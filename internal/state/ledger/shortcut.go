@@ -27,6 +27,9 @@ type credit struct {
 
 // drawShortcuts gives one to each payment that may need it, and hashes their requests together.
 func (t *trials) drawShortcuts(previews []preview, receipts []chain.Receipt) {
+	if !slices.ContainsFunc(previews, func(p preview) bool { return !p.plain }) {
+		return
+	}
 	sums := chain.NewSums()
 	defer sums.Release()
 	t.shortcuts, t.credits = resized(t.shortcuts, len(previews))[:0], t.credits[:0]

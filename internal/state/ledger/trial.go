@@ -18,6 +18,7 @@ type trials struct {
 	// shortcuts never moves while previews point into it.
 	shortcuts []shortcut
 	credits   []credit
+	warmer    recordWarmer
 }
 
 // reset forgets the earlier trials. The next are made on a layer.

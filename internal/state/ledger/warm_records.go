@@ -3,7 +3,6 @@ package ledger
 import (
 	"runtime"
 	"slices"
-	"sync"
 
 	"kestrel/chain"
 )
@@ -23,11 +22,8 @@ type likelyChange struct {
 	index int
 }
 
-var idleWarmers = sync.Pool{New: func() any { return new(recordWarmer) }}
-
 func (t *trials) warmRecords(previews []preview, receipts []chain.Receipt) {
-	w := idleWarmers.Get().(*recordWarmer)
-	defer idleWarmers.Put(w)
+	w := &t.warmer
 	w.keys, w.hashes, w.sources = w.keys[:0], w.hashes[:0], w.sources[:0]
 	for i := range previews {
 		r, p := &receipts[i], &previews[i]
