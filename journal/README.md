@@ -144,12 +144,13 @@ A new entry begins with its title, an empty line, and a line such as `> Area: co
 - **Open:** [Backing off a thin link](backing-off-a-thin-link.md). Validators behind a thin link ask for no sub-blocks, its read nodes keep to one stream, and its shops come home.
 - **Open:** [What a real client costs beside the load's wallets](cost-of-a-proof.md). Questions and proofs in binary, each anchor once for a connection, a crowd's absences together, and a line for purchases without room.
 - **Open:** [Mending the brakes](mending-the-brakes.md). Crowds after a halt or a rush are spread and paced. Small MTUs and floods of questions get fewer payments refused. For longer routes and slow syncs that is unproven.
+- **Open:** [No node stays behind: the tables before and after](no-node-stays-behind.md). Forty validators on shared hosts, in three sittings. Retail keeps 300 ms at 100,000 a second where no host loses much over a third of its time, and not at 150,000.
 - **Open:** [Refusals and lost replies on slow hosts](refusals-on-slow-hosts.md). A slow validator's own backlog does not shut its window. A wallet hears of a forwarded send before it gives its node up.
+- **Open:** [A validator that is too slow follows by receipts](shedding-signatures.md). A slow validator sheds the sub-blocks and stays one lock behind; answers are decoded side by side; snapshots go by payments.
 - **Open:** [What stolen time did on hosts, and what it did not](stolen-hosts.md). Why cards collapsed on hosts; choosing a successor by how fast it follows; short steps for a slow loop.
 - **Open:** [Tracing the misses on full links](tracing-full-links.md). Why the simulator misses promises on full links, seed by seed.
 - **Open:** [Tracing the drops in an overload](tracing-overload-drops.md). Two causes of accepted payments that an overload dropped.
 - **Open:** [Version 5 on separate hosts](version-5-on-hosts.md). Version 5 on 65 disturbed hosts: what made purchases late, and what was mended.
-- **Open:** [Where the time goes at full size](where-the-time-goes.md). One commit on separate hosts: each target, the limit beside it, and what the machines did meanwhile.
 - [A lane with half of the traffic](a-busy-lane.md). Larger partial blocks, a deputy for the uplink, and why a send still costs 20 µs.
 - [300 million accounts](a-countrys-accounts.md). At 300 million accounts, checkpoints are patches to shared extents, loading and replay use all cores, and a snapshot streams ahead.
 - [A flat profile](a-flat-profile.md). Where a payment's time goes on hosts, beside its limit. Ten small changes were tried, five stayed, and the whole is no cheaper that we can measure.
@@ -202,7 +203,6 @@ A new entry begins with its title, an empty line, and a line such as `> Area: co
 - [Taking the serial work off a payment's path](serial-work.md). Sub-blocks are prepared as they arrive, roots and merges run beside the loop, and read nodes relay before they execute.
 - [Who checks the payers' signatures](shared-checks.md). Superseded. On a busy chain each payer's signature was checked by only some validators. Both designs were built and measured, and a rule for overload turned out to be a trap.
 - [Shedding an overload](shedding-an-overload.md). Refused wallets wait longer, new purchases go first, and a backlogged validator does not take over.
-- [A validator that is too slow follows by receipts](shedding-signatures.md). A slow validator sheds the sub-blocks and stays one lock behind; answers are decoded side by side; snapshots go by payments.
 - [Links with short queues](short-queues.md). A short queue drops instead of delaying, so repairs counted as lateness, and full links got no parity. Superseded.
 - [Spreading sub-blocks](spreading.md). Quiet lanes send directly, and busy ones through relays. Three designs were run on separate hosts.
 - [Streams that stalled every ten seconds](stalled-streams.md). BBR held busy streams up every ten seconds, so nodes ask for CUBIC.
@@ -213,6 +213,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: co
 - [Three versions and CometBFT on one machine](three-versions-and-cometbft.md). 0.2, 0.1, the first working version and CometBFT in one sitting.
 - [Signatures and hashes in vectors](vector-verifier.md). Signatures and hashes in AVX-512: a sixth of the cost, how that code is checked, and why forgeries stay cheap.
 - [What a failover costs](what-a-failover-costs.md). The time line of a frozen proposer. Most of the wait came after the election, from repairs and from shops that moved.
+- [Where the time goes at full size](where-the-time-goes.md). One commit on separate hosts: each target, the limit beside it, and what the machines did meanwhile.
 
 ## Testing
 

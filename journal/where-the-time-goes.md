@@ -16,7 +16,7 @@ The smallest set has a host for each of 40 validators and ten read nodes, 15 hos
 ## The setting
 
 Commit **71443282**, in one sitting, on virtual machines of eight EPYC cores with IFMA. The delays were real, packets had 9,000 bytes, and the network was a tunnel on the hosts' own cores.
-[Performance](../docs/performance.md) has the command and the waits. No host was replaced, and no run that began is left out. After `target`, two of its hosts of sliced nodes took over v0 and v1, whose hosts were busy with its history.
+[Performance](../docs/performance.md) has the command and most waits. `retail-ramp` had a p99 of 447 and 804 ms at 150,000 and 200,000 a second, and 0.3.0's plain ramp 713, 366, 5,229 and never. [Later tables](no-node-stays-behind.md) follow the work on the tail. No host was replaced, and no run that began is left out. After `target`, two of its hosts of sliced nodes took over v0 and v1, whose hosts were busy with its history.
 
 The hosts were as disturbed as [before](version-5-on-hosts.md), and a few of them throughout: one lost 55 to 60% of its time in most runs.
 
