@@ -134,6 +134,9 @@ Two of 43d903e4's ladders ended before a miss, so it may carry more than they sh
 **07b9f820 failed two checks.** In one of six runs at 24,000 a second (seed 99201), 20 accepted payments were dropped without a fault or a refusal. The history was not kept, and the cause is not traced, so shedding is not ruled out.
 At 27,000 it refused 113 sends as `cut_off`, as 43d903e4 did 481 at 20,000, and 4fdb37c 103 at 16,000.
 
+**24,000 a second is the very edge.** In a third sitting, twelve more runs at that rate, half of them with the later change below, had a final p99 of 875 to 952 ms four times, 1,031 to 1,060 five times, and never three times.
+Three failed their check, with 983 late verdicts, two drops, and 215 refusals as `cut_off`. The worst three came first, while the machine waited most for its host.
+
 ## Each change by itself
 
 | entry | its largest gain |
@@ -145,7 +148,7 @@ At 27,000 it refused 113 sends as `cut_off`, as 43d903e4 did 481 at 20,000, and 
 | [A live validator's costs](live-cost.md) | none that shows on hosts |
 | [Proofs](cost-of-a-proof.md) | purchases lost after a halt: 28 to 47% to none |
 
-One change came after these runs. The ledger visited three `sync.Pool`s for each 128 payments, and under the race detector, which drops a quarter of what a pool is given, that failed the test of allocations. The execution now keeps that memory itself. It was not timed.
+One change came after these runs. The ledger visited three `sync.Pool`s for each 128 payments, and under the race detector, which drops a quarter of what a pool is given, that failed the test of allocations. The execution now keeps that memory itself. That changed no speed: `BenchmarkTakingRetailHistory` gave 1.27 / 1.29 / 1.33 million a second before, and 1.23 / 1.30 / 1.36 after.
 
 ## What stands in the way
 
