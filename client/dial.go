@@ -124,6 +124,9 @@ func (p *pool) dial(ctx context.Context, node int) (*link, error) {
 
 // greet connects to a node, and asks what it serves. It changes nothing in the client. It calls putOff before it waits out a rate.
 func (p *pool) greet(ctx context.Context, node int, ahead *chain.Payment, putOff func()) (*link, error) {
+	if p.config.DialContext == nil {
+		socket.Prepare(ctx, p.config.URLs[node])
+	}
 	ctx, cancel := context.WithTimeout(ctx, 2*p.config.Patience) // for up to four round trips
 	defer cancel()
 	began := uptime()

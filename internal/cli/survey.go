@@ -17,16 +17,19 @@ import (
 	"kestrel/internal/state/bucket"
 	"kestrel/internal/state/genesis"
 	"kestrel/internal/state/store"
+	"kestrel/internal/transport/socket"
 )
 
 // call asks one node, whatever side of a fork it is on, and whether or not its chain has ended.
 func (f *clientFlags) call(ctx context.Context, url, method string, params, result any) error {
-	ctx, cancel := context.WithTimeout(ctx, surveyPatience)
-	defer cancel()
 	config, err := f.config(ctx)
 	if err != nil {
 		return err
+	} else if config.DialContext == nil {
+		socket.Prepare(ctx, url)
 	}
+	ctx, cancel := context.WithTimeout(ctx, surveyPatience)
+	defer cancel()
 	conn, err := client.DialWith(ctx, url, config)
 	if err != nil {
 		return err

@@ -1,7 +1,7 @@
 // Package dial opens the programs' TCP connections, and never waits for the first of several servers.
 //
-// Package net tries name servers in turn for 5 s each, and then a name's addresses in turn. Callers have shorter
-// deadlines than that, so they would never get past one that is silent. Here the attempts overlap, as in RFC 8305.
+// Names mean what the system says. It tries name servers in turn for 5 s each, and package net a name's addresses in turn.
+// Callers have shorter deadlines than that. So here a look-up outlasts them, and the attempts overlap, as in RFC 8305.
 package dial
 
 import (

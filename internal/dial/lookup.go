@@ -3,93 +3,105 @@ package dial
 import (
 	"context"
 	"net"
-	"os"
 	"strings"
-	"sync/atomic"
+	"sync"
 	"time"
 )
 
-// Lookup returns a host's IP addresses, and at least one. If the system's resolver is slow, it also asks each name server of /etc/resolv.conf.
+const (
+	// lookupPatience lets the resolver wait out a silent name server for each name of a search list.
+	lookupPatience = time.Minute
+	// An answer is kept for a multiple of the time that it took, within these bounds.
+	shortestKeep, longestKeep, keepFactor = time.Second, 30 * time.Second, 5
+)
+
+// Lookup returns a host's IP addresses, and at least one, with the two families in turn. The caller must not change them.
 func Lookup(ctx context.Context, host string) ([]string, error) { return system.lookup(ctx, host) }
 
-var system = resolver{
-	usual: func(ctx context.Context, host string) ([]string, error) {
-		return net.DefaultResolver.LookupHost(ctx, host)
-	}, // A program may replace that.
-	servers: func() []string {
-		if net.DefaultResolver.Dial != nil { // The program has chosen whom to ask.
-			return nil
-		}
-		text, _ := os.ReadFile("/etc/resolv.conf") // Without it there is nobody else to ask.
-		return nameServers(string(text))
-	},
+// Prepare waits for a host's look-up, so that the deadline of the dial that follows need not cover it. That dial reports any failure.
+func Prepare(ctx context.Context, host string) {
+	if host != "" && !isIP(host) {
+		_, _ = Lookup(ctx, host)
+	}
 }
 
+var system = resolver{ask: func(ctx context.Context, host string) ([]string, error) {
+	return net.DefaultResolver.LookupHost(ctx, host) // A program may replace that.
+}}
+
+// A resolver lets a look-up outlast its callers, and keeps the answer for their next attempts.
+// A silent name server costs the system 5 s, which is longer than most dials may take.
 type resolver struct {
-	// usual alone may say that a name does not exist, since it may know sources other than the name servers.
-	usual   func(ctx context.Context, host string) ([]string, error)
-	servers func() []string
-	// bypassed says that a name server gave the last answer, so the usual way has lost its head start.
-	bypassed atomic.Bool
+	ask func(ctx context.Context, host string) ([]string, error)
+
+	mu      sync.Mutex
+	answers map[string]*answer
+}
+
+type answer struct {
+	// ready is closed once the rest is set.
+	ready chan struct{}
+	ips   []string
+	err   error
 }
 
 func (r *resolver) lookup(ctx context.Context, host string) ([]string, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	wait := headStart
-	if r.bypassed.Load() {
-		wait /= 10
-	}
-	others := make(chan []string, 1)
-	defer time.AfterFunc(wait, func() { r.askEach(ctx, host, others) }).Stop()
-	var ips []string
-	done := make(chan error, 1)
-	go func() {
-		var err error
-		ips, err = r.usual(ctx, host)
-		done <- err
-	}()
+	a := r.join(host)
 	select {
-	case err := <-done:
-		r.bypassed.Store(false)
-		return ips, err
-	case found := <-others:
-		r.bypassed.Store(true)
-		return found, nil
+	case <-a.ready:
+		return a.ips, a.err
+	case <-ctx.Done():
+		return nil, &net.DNSError{UnwrapErr: ctx.Err(), Err: "no answer yet", Name: host, IsTimeout: true}
 	}
 }
 
-// askEach asks all name servers at once, if there are several, and offers what they find.
-func (r *resolver) askEach(ctx context.Context, host string, found chan<- []string) {
-	servers := r.servers()
-	if len(servers) < 2 {
-		return
+func (r *resolver) join(host string) *answer {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.answers == nil {
+		r.answers = map[string]*answer{}
 	}
-	for _, server := range servers {
-		only := &net.Resolver{PreferGo: true, Dial: func(ctx context.Context, network, _ string) (net.Conn, error) {
-			conn, err := new(net.Dialer).DialContext(ctx, network, server)
-			if err == nil {
-				context.AfterFunc(ctx, func() { _ = conn.Close() }) // The resolver would wait out its 5 s.
-			}
-			return conn, err
-		}}
-		go func() {
-			if ips, err := only.LookupHost(ctx, host); err == nil {
-				select {
-				case found <- ips:
-				default:
-				}
-			}
-		}()
+	if r.answers[host] == nil {
+		r.answers[host] = &answer{ready: make(chan struct{})}
+		go r.fill(r.answers[host], host)
 	}
+	return r.answers[host]
 }
 
-// nameServers returns those that a resolv.conf names. Resolvers use only the first three.
-func nameServers(conf string) (servers []string) {
-	for line := range strings.Lines(conf) {
-		if words := strings.Fields(line); len(words) > 1 && words[0] == "nameserver" && isIP(words[1]) && len(servers) < 3 {
-			servers = append(servers, net.JoinHostPort(words[1], "53"))
+func (r *resolver) fill(a *answer, host string) {
+	ctx, cancel := context.WithTimeout(context.Background(), lookupPatience)
+	defer cancel()
+	began := time.Now()
+	ips, err := r.ask(ctx, host)
+	a.ips, a.err = interleave(ips), err
+	close(a.ready)
+	keep := shortestKeep
+	if err == nil {
+		keep = min(max(keepFactor*time.Since(began), shortestKeep), longestKeep)
+	}
+	time.AfterFunc(keep, func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		delete(r.answers, host)
+	})
+}
+
+// interleave takes the families in turn, so that dead addresses of one cost the other a single head start (RFC 8305, section 4).
+func interleave(ips []string) (mixed []string) {
+	var preferred, other []string
+	for _, ip := range ips {
+		if strings.Contains(ip, ":") == strings.Contains(ips[0], ":") {
+			preferred = append(preferred, ip)
+		} else {
+			other = append(other, ip)
 		}
 	}
-	return servers
+	for i := range max(len(preferred), len(other)) {
+		for _, family := range [][]string{preferred, other} {
+			if i < len(family) {
+				mixed = append(mixed, family[i])
+			}
+		}
+	}
+	return mixed
 }

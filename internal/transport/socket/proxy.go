@@ -25,12 +25,7 @@ const mostProxyHeaderBytes = 64 << 10
 // It always asks the proxy for a tunnel, as RFC 6455 says. Package http does so only for TLS, and most proxies drop a plain upgrade.
 func EnvironmentDialer(target string) DialFunc {
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
-		parsed, err := url.Parse(target)
-		if err != nil {
-			return nil, err
-		}
-		parsed.Scheme = strings.Replace(parsed.Scheme, "ws", "http", 1)
-		proxy, err := httpproxy.FromEnvironment().ProxyFunc()(parsed)
+		_, proxy, err := route(target)
 		if err != nil {
 			return nil, err
 		} else if proxy == nil {
@@ -42,6 +37,23 @@ func EnvironmentDialer(target string) DialFunc {
 		}
 		return conn, nil
 	}
+}
+
+// Prepare waits for the look-up that an EnvironmentDialer will need, so that the dial's deadline need not cover it.
+func Prepare(ctx context.Context, target string) {
+	if parsed, proxy, err := route(target); err == nil {
+		dial.Prepare(ctx, cmp.Or(proxy, parsed).Hostname())
+	}
+}
+
+// route parses a URL, and returns its proxy too, if it has one.
+func route(target string) (parsed, proxy *url.URL, err error) {
+	if parsed, err = url.Parse(target); err != nil {
+		return nil, nil, err
+	}
+	parsed.Scheme = strings.Replace(parsed.Scheme, "ws", "http", 1)
+	proxy, err = httpproxy.FromEnvironment().ProxyFunc()(parsed)
+	return parsed, proxy, err
 }
 
 func tunnel(ctx context.Context, proxy *url.URL, address string) (net.Conn, error) {

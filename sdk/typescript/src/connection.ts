@@ -22,6 +22,7 @@ const OVERLOADED = 2001;
 const LONGEST_REFUSAL = 4096;
 const CROWDED_PAUSE_MS = 250;
 const GREETING_CALLS = 2;
+const LOOKUP_PATIENCE_MS = 60_000;
 
 /** Reads a Retry-After header, which has seconds or a date. */
 function retryAfterMs(header = ""): number {
@@ -52,6 +53,8 @@ interface Message {
   error?: ErrorObject;
   params?: { subscription?: number; event?: NodeEvent };
 }
+
+type WaiterName = number | "lookup" | "open" | "event";
 
 interface Waiter {
   resolve(value: unknown): void;
@@ -85,9 +88,11 @@ export class Connection {
   readonly #socket: WebSocket;
   readonly #turn: number;
   readonly #hasToken: boolean;
+  /** Ends when the system has looked up the node's name. Only Node tells of that. */
+  #lookup: Promise<void> | undefined;
   #needed = false;
   /** Calls wait under their ids. */
-  readonly #waiters = new Map<number | "open" | "event", Waiter>();
+  readonly #waiters = new Map<WaiterName, Waiter>();
   readonly #events: { event: NodeEvent; characters: number }[] = [];
   #unreadCharacters = 0;
   /** When the first bytes came after the last whole message. */
@@ -120,7 +125,8 @@ export class Connection {
     const subprotocols = notes.length === 0 ? [] : ["kestrel.json", ...notes];
     if (greets) this.#early = [];
     try {
-      this.#socket = new WebSocket(url.replace(/^http/, "ws"), subprotocols, ...socketOptions(url, this.#turn));
+      const options = socketOptions(url, this.#turn, (ended) => (this.#lookup = ended));
+      this.#socket = new WebSocket(url.replace(/^http/, "ws"), subprotocols, ...options);
     } catch {
       // The platform's own error would quote the token.
       throw token === undefined
@@ -149,8 +155,14 @@ export class Connection {
     this.#socket.onclose = () => this.#drop("the connection closed");
   }
 
+  /** The patience does not cover the look-up, which costs the system 5 s for a silent name server. */
   async opened(patienceMs: number): Promise<void> {
     try {
+      if (this.#lookup) {
+        const lookedUp = this.#wait("lookup", LOOKUP_PATIENCE_MS);
+        void this.#lookup.then(() => this.#waiters.get("lookup")?.resolve(undefined));
+        await lookedUp;
+      }
       await this.#wait("open", patienceMs + throttle.delayMs(performance.now()));
     } catch (failure) {
       throttle.failed(performance.now());
@@ -231,7 +243,7 @@ export class Connection {
    * while each look at the socket brings answers, until as many have come as there were calls open at that time.
    * Nor does the patience run out while a large message is arriving.
    */
-  #wait(name: number | "open" | "event", patienceMs: number): Promise<unknown> {
+  #wait(name: WaiterName, patienceMs: number): Promise<unknown> {
     if (this.failure) return Promise.reject(this.failure);
     const lookAgain = (callsMade: number) => {
       const before = this.#answered;

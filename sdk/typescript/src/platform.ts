@@ -18,7 +18,7 @@ export function uptimeMs(): number {
 }
 
 /** Returns any further arguments for a WebSocket. A browser finds its proxy by itself, and chooses among addresses. */
-export function socketOptions(_url: string, _turn: number): [] {
+export function socketOptions(_url: string, _turn: number, _onLookup: (ended: Promise<void>) => void): [] {
   return [];
 }
 
