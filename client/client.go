@@ -46,6 +46,8 @@ type Config struct {
 	TLS *tls.Config
 	// Token is shown to every node, for those that keep strangers out. Use it only with https URLs.
 	Token string
+	// GetToken, if not nil, is asked for the token of each new connection, in place of Token.
+	GetToken func() string
 	// Keys let the client read their accounts at nodes that keep accounts private. Paying, and following a payment or a request, needs none.
 	// A key signs only when such a node is asked about its account, and a P-256 key only once in six hours. See also [ReadAs].
 	Keys []Signer

@@ -122,7 +122,10 @@ func dial(ctx context.Context, url string, config Config, subprotocols ...string
 	if config.DialContext == nil {
 		config.DialContext = socket.EnvironmentDialer(url)
 	}
-	s, err := socket.Dial(ctx, config.DialContext, url, socket.Credentials{TLS: config.TLS, Token: config.Token}, connLimits, subprotocols...)
+	if config.GetToken == nil {
+		config.GetToken = socket.Fixed(config.Token)
+	}
+	s, err := socket.Dial(ctx, config.DialContext, url, socket.Credentials{TLS: config.TLS, Token: config.GetToken}, connLimits, subprotocols...)
 	if refused, ok := errors.AsType[*socket.RefusedError](err); ok {
 		err = explainRefusal(refused)
 	} else if alert, ok := errors.AsType[*net.OpError](err); ok && alert.Op == "remote error" && alert.Err.Error() == tls.AlertError(tlsInternalError).Error() {

@@ -7,9 +7,9 @@
 #   scrape_configs:
 #     - job_name: kestrel-validator
 #       static_configs: [{targets: [v0.example.com:9740]}]
-#     - job_name: kestrel-reader
+#     - job_name: kestrel-reader  # with the archives and sliced nodes
 #       static_configs: [{targets: [r0.example.com:9740]}]
-#     - job_name: kestrel-index
+#     - job_name: kestrel-index  # With tls-cert, add scheme: https and tls_config: {ca_file: ca.crt}.
 #       authorization: {credentials_file: staff.token}
 #       static_configs: [{targets: [127.0.0.1:7600]}]
 groups:
@@ -195,7 +195,7 @@ groups:
         expr: kestrel_refused_settings > 0
         for: 1m
         labels: {severity: page}
-        annotations: {summary: "{{ $labels.instance }} refuses its access file, a group or its certificate. The log names the line."}
+        annotations: {summary: "{{ $labels.instance }} refuses its access file, a group, its token or its certificate. The log names the line."}
       - alert: KestrelOutOfFiles
         expr: process_open_fds{job=~"kestrel-.*"} / process_max_fds > 0.8
         for: 5m

@@ -539,7 +539,7 @@ tests:
         alertname: KestrelFileRefused
         exp_alerts:
           - exp_labels: {severity: page, instance: r0}
-            exp_annotations: {summary: "r0 refuses its access file, a group or its certificate. The log names the line."}
+            exp_annotations: {summary: "r0 refuses its access file, a group, its token or its certificate. The log names the line."}
       - {eval_time: 6m, alertname: KestrelFileRefused}
 
   - name: a certificate is a ticket from 14 days before it expires, until it is renewed

@@ -18,8 +18,8 @@ A stopping service waits a second for its log, and as long for its last error. T
 - Keeping earlier answers does nothing for a command that has just started.
 - So `dial.Race` overlaps the attempts, and begins with the last winner. It serves a name's addresses, PostgreSQL's hosts, and a read node's questions to its seeds.
 
-Names go to the system's resolver first, since it may know more than DNS. After 250 ms each server of `resolv.conf` is asked as well, and only a success from those counts.
-The SDK does the same in Node. A structural test keeps other dials out. The Go library's `Index` still uses `http.DefaultClient`, which is its program's to configure.
+Names went to the system's resolver first, since it may know more than DNS. After 250 ms each server of `resolv.conf` was asked as well, and only a success from those counted.
+The SDK did the same in Node. That [overruled the system](bugs/look-ups-overruled-the-system.md), and is gone. A structural test keeps other dials out. The Go library's `Index` still uses `http.DefaultClient`, which is its program's to configure.
 Backfill still asks one seed at a time: it has a deadline for each, shuns slow ones, and holds up no payment.
 
 **Probes.** `/livez` fails when one step of a node's main loop has lasted a minute. A shorter limit could restart a read node for ever while it loads a large snapshot.

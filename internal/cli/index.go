@@ -76,15 +76,11 @@ func (c *indexCommand) Run(ctx context.Context) error {
 		return wrongSettings(err)
 	}
 	scope := api.IndexScope{Accounts: c.Accounts, Share: (*api.Share)(c.Share), Spread: c.Spread}
-	nodeToken, err := c.token()
-	if err != nil {
-		return wrongSettings(err)
-	}
 	trust, err := c.trust()
 	if err != nil {
 		return wrongSettings(err)
 	}
-	nodes.TLS, nodes.Token = trust, nodeToken
+	nodes.TLS = trust
 	token, err := loadToken(c.TokenFile)
 	if err != nil {
 		return wrongSettings(fmt.Errorf("--token-file: %w", err))
@@ -100,6 +96,9 @@ func (c *indexCommand) Run(ctx context.Context) error {
 	log, queue := openLog(os.Stderr, c.LogFormat, c.LogLevel)
 	defer queue.Flush()
 	files := &reloadedFiles{log: log}
+	if nodes.GetToken, err = c.renewableToken(files); err != nil {
+		return err
+	}
 	holders, groups, err := openAccess(c.Access, c.Groups, files)
 	if err != nil {
 		return wrongSettings(err)

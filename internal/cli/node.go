@@ -58,7 +58,10 @@ type nodeFlags struct {
 // lastingErrors are those that starting the node again cannot cure.
 var lastingErrors = []error{daemon.ErrSettings, store.ErrWrongChain, store.ErrNewerFormat, store.ErrOlderFormat, replica.ErrPurpose, replica.ErrOutdated, replica.ErrAbandoned, syscall.ENOTDIR}
 
-func (f *nodeFlags) run(ctx context.Context, retain time.Duration, node func(context.Context, daemon.Settings) error) error {
+// A nodeFunc runs a node of some role.
+type nodeFunc func(context.Context, daemon.Settings, *reloadedFiles) error
+
+func (f *nodeFlags) run(ctx context.Context, retain time.Duration, node nodeFunc) error {
 	load := genesis.Load
 	if f.ShareGenesis {
 		load = genesis.LoadShared
@@ -67,7 +70,7 @@ func (f *nodeFlags) run(ctx context.Context, retain time.Duration, node func(con
 }
 
 // runOn is run with a way to load the genesis.
-func (f *nodeFlags) runOn(ctx context.Context, load func(dir string) (*genesis.Genesis, error), retain time.Duration, node func(context.Context, daemon.Settings) error) (err error) {
+func (f *nodeFlags) runOn(ctx context.Context, load func(dir string) (*genesis.Genesis, error), retain time.Duration, node nodeFunc) (err error) {
 	log, queue := openLog(os.Stderr, f.LogFormat, f.LogLevel)
 	defer queue.Flush()
 	s := daemon.Settings{Data: f.Data, Retain: retain, RelayTo: f.RelayTo, Limits: f.Limits, Log: log, Loaded: f.takeReserve}
@@ -96,7 +99,7 @@ func (f *nodeFlags) runOn(ctx context.Context, load func(dir string) (*genesis.G
 		return err
 	}
 	group.Go(func() error { return daemon.ServeDebug(ctx, f.DebugListen) })
-	group.Go(func() error { return node(ctx, s) })
+	group.Go(func() error { return node(ctx, s, files) })
 	if err := group.Wait(); err != nil {
 		s.Log.Error("stopped", "error", err)
 		if slices.ContainsFunc(lastingErrors, func(lasting error) bool { return errors.Is(err, lasting) }) {

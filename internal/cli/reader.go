@@ -34,10 +34,6 @@ func (c *readerCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return wrongSettings(err)
 	}
-	token, err := c.token()
-	if err != nil {
-		return wrongSettings(err)
-	}
 	if trust == nil {
 		trust = new(tls.Config)
 	}
@@ -45,7 +41,11 @@ func (c *readerCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return wrongSettings(err)
 	}
-	return c.run(ctx, c.Retain, func(ctx context.Context, s daemon.Settings) error {
+	return c.run(ctx, c.Retain, func(ctx context.Context, s daemon.Settings, files *reloadedFiles) error {
+		token, err := c.renewableToken(files)
+		if err != nil {
+			return err
+		}
 		trust.Time = s.Now // Certificates expire by the wall clock.
 		s.Bucket = bucket
 		return reader.Run(ctx, reader.Config{

@@ -35,7 +35,7 @@ func (r *reloadedFiles) opened(err error, refused func() bool) error {
 
 func (r *reloadedFiles) collector() prometheus.Collector {
 	return prometheus.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "kestrel_refused_settings", Help: "How many of the settings access, groups and tls-cert name a file that cannot be read, or has a mistake.",
+		Name: "kestrel_refused_settings", Help: "How many of the settings access, groups, node-token and tls-cert name a file that cannot be read, or has a mistake.",
 	}, r.count)
 }
 

@@ -37,12 +37,16 @@ func (c *slicedCommand) Run(ctx context.Context) error {
 		}
 		c.takeReserve() // It has no ledger to load.
 	}
-	trust, token, err := (&TrustFlags{c.trustFlags}).Load()
+	trust, err := c.trust()
 	if err != nil {
 		return wrongSettings(err)
 	}
 	trust = cmp.Or(trust, new(tls.Config))
-	return c.runOn(ctx, genesis.LoadTerms, c.Retain, func(ctx context.Context, s daemon.Settings) error {
+	return c.runOn(ctx, genesis.LoadTerms, c.Retain, func(ctx context.Context, s daemon.Settings, files *reloadedFiles) error {
+		token, err := c.renewableToken(files)
+		if err != nil {
+			return err
+		}
 		trust.Time = s.Now
 		return sliced.Run(ctx, sliced.Config{Settings: s, Slices: slicing.NewSet(ids...), Parents: c.Parents, TLS: trust, Token: token})
 	})

@@ -67,10 +67,6 @@ func (c *validatorCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return wrongSettings(err)
 	}
-	credentials, err := c.credentials()
-	if err != nil {
-		return wrongSettings(err)
-	}
 	recordDir := cmp.Or(c.RecordDir, filepath.Dir(c.Key))
 	if err := errors.Join(checkOutside("--record-dir", recordDir, c.Data), checkOutside("--runtime-dir", cmp.Or(c.RuntimeDir, validator.DefaultRuntimeDir()), c.Data)); err != nil {
 		return exitError{err, exitSettings}
@@ -78,7 +74,11 @@ func (c *validatorCommand) Run(ctx context.Context) error {
 	if err := checkWritable(recordDir); err != nil && c.Anchor == "" {
 		return exitError{fmt.Errorf("this validator cannot note how far it has locked, so set --record-dir to a lasting folder that it can write: %w", err), exitSettings}
 	}
-	return c.run(ctx, c.Retain, func(ctx context.Context, s daemon.Settings) error {
+	return c.run(ctx, c.Retain, func(ctx context.Context, s daemon.Settings, files *reloadedFiles) error {
+		credentials, err := c.credentials(files)
+		if err != nil {
+			return err
+		}
 		s.RetainBodies = c.RetainBodies
 		return validator.Run(ctx, validator.Config{
 			Settings: s, Key: key, Join: c.Join, NextKey: nextKey(keyfile.Next(c.Key), s.Log), PeerListen: c.PeerListen, Peers: c.Peers, RuntimeDir: cmp.Or(c.RuntimeDir, validator.DefaultRuntimeDir()),
@@ -130,13 +130,16 @@ func checkWritable(folder string) error {
 }
 
 // credentials returns those for the archives. Without any, a file that the environment names for other commands must not stop the validator.
-func (c *validatorCommand) credentials() (socket.Credentials, error) {
+func (c *validatorCommand) credentials(files *reloadedFiles) (socket.Credentials, error) {
 	if len(c.Archives) == 0 {
 		return socket.Credentials{}, nil
 	}
-	trust, untrusted := c.trust()
-	token, err := c.token()
-	return socket.Credentials{TLS: trust, Token: token}, errors.Join(untrusted, err)
+	trust, err := c.trust()
+	if err != nil {
+		return socket.Credentials{}, wrongSettings(err)
+	}
+	token, err := c.renewableToken(files)
+	return socket.Credentials{TLS: trust, Token: token}, err
 }
 
 // nextKey returns a validator.Config.NextKey that reads a file. It logs each new reason why a file that exists is of no use.

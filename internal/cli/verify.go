@@ -140,7 +140,8 @@ func (v *verifyCommand) fetchLedger(ctx context.Context, g *genesis.Genesis, net
 	if credentials.TLS, err = v.trust(); err != nil {
 		return nil, err
 	}
-	if credentials.Token, err = v.token(); err != nil {
+	token, err := v.token()
+	if credentials.Token = socket.Fixed(token); err != nil {
 		return nil, err
 	}
 	for _, url := range v.Node {

@@ -3,7 +3,10 @@ package database
 import (
 	"context"
 	"database/sql"
+	"errors"
 	"net"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -53,6 +56,32 @@ func TestASilentFirstHostCostsOneConnectionASecond(t *testing.T) {
 			defer conn.Close()
 		}
 	})
+}
+
+func TestANewPasswordNeedsNoRestart(t *testing.T) {
+	folder := t.TempDir()
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	check(t, err)
+	defer listener.Close()
+	file := filepath.Join(folder, "pgpass")
+	check(t, os.WriteFile(file, []byte("*:*:*:*:old\n"), 0o600))
+	pool, err := postgres{url: "postgres://kestrel@" + listener.Addr().String() + "/kestrel?sslmode=disable&passfile=" + file, primary: new(primary)}.open(false)
+	check(t, err)
+	defer pool.Close()
+	check(t, os.WriteFile(file, []byte("*:*:*:*:new\n"), 0o600))
+	go pool.PingContext(t.Context()) //nolint:errcheck // The server hangs up.
+
+	conn, err := listener.Accept()
+	check(t, err)
+	defer conn.Close()
+	server := pgproto3.NewBackend(conn, conn)
+	_, err = server.ReceiveStartupMessage()
+	server.Send(&pgproto3.AuthenticationCleartextPassword{})
+	check(t, errors.Join(err, server.Flush(), server.SetAuthType(pgproto3.AuthTypeCleartextPassword)))
+	shown, err := server.Receive()
+	if password, _ := shown.(*pgproto3.PasswordMessage); err != nil || password.Password != "new" {
+		t.Fatalf("it showed %v, %v", shown, err)
+	}
 }
 
 func TestACallThatWaitsForAHungServerEndsOnceAnotherHasTakenOver(t *testing.T) {

@@ -46,7 +46,7 @@ func identifying(validate pgconn.ValidateConnectFunc) pgconn.ValidateConnectFunc
 	}
 }
 
-func (p *primary) openPool(config pgx.ConnConfig) *sql.DB {
+func (p *primary) openPool(config pgx.ConnConfig, options ...stdlib.OptionOpenDB) *sql.DB {
 	validate, survives := config.ValidateConnect, config.OnPgError
 	config.ValidateConnect = func(ctx context.Context, conn *pgconn.PgConn) error {
 		conn.CustomData()[demotionsKey] = p.demotions.Load()
@@ -58,7 +58,7 @@ func (p *primary) openPool(config pgx.ConnConfig) *sql.DB {
 		}
 		return survives(conn, refusal)
 	}
-	return sql.OpenDB(connector{config, []stdlib.OptionOpenDB{stdlib.OptionResetSession(p.checkBeforeReuse)}, p.adopt})
+	return sql.OpenDB(connector{config, append(options, stdlib.OptionResetSession(p.checkBeforeReuse)), p.adopt})
 }
 
 func (p *primary) checkBeforeReuse(_ context.Context, conn *pgx.Conn) error {

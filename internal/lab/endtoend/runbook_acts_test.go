@@ -57,6 +57,26 @@ func manageMoney(t *testing.T, book *runbook, operators []*host, issuer *host) {
 	expectExit(t, book, issuer, submit+"theft.act", "3", "exceed the cap")
 }
 
+// awaitUpstream needs a read node's token on its link, and on its calls upstream, since only validators hold sub-blocks.
+const awaitUpstream = `until kestrel status --node "$SELF" && curl -s --cacert "$KESTREL_CA" -H "Authorization: Bearer $(cat staff.token)" "$SELF" \
+	-d '{"jsonrpc":"2.0","id":1,"method":"kestrel_block","params":{"sub_blocks":true}}' | jq -e .result; do sleep 0.2; done`
+
+func replaceNodeToken(book *runbook, validators []*host, reader *host) {
+	handOut := func(until string) {
+		for _, h := range validators {
+			h.run(book.steps[variables] + `cp -r groups /etc/kestrel/; cp access.toml /etc/kestrel/access.new; mv /etc/kestrel/access.new /etc/kestrel/access.toml
+				until ` + until + `; do sleep 0.2; done`)
+		}
+	}
+	const isKnown = `kestrel balance "$SHOP" --node "$SELF" --node-token `
+	reader.run(`kestrel token new r0-new.token --name "r0, anew" --follower --rate 500000 >> access.toml`)
+	handOut(isKnown + "r0-new.token")
+	book.follow("Replace a node's token", reader)
+	reader.run(`awk -v RS= -v ORS='\n\n' '!/name = .r0\.example\.com.\n/' access.toml > access.new && mv access.new access.toml`)
+	handOut("{ " + isKnown + `r0.token 2>&1 || true; } | grep "does not know the token"`)
+	reader.run(book.steps[variables] + awaitUpstream)
+}
+
 func keepStrangersOut(t *testing.T, book *runbook, validator, reader *host) {
 	const stranger, curl = "KESTREL_NODE_TOKEN= ", `curl -s --cacert "$KESTREL_CA" `
 	for _, h := range []*host{validator, reader} {
@@ -68,9 +88,7 @@ func keepStrangersOut(t *testing.T, book *runbook, validator, reader *host) {
 	expectExit(t, book, reader, `kestrel balance "$SHOP" --node "$SELF" --node-token shop.token`, "0", "final")
 	expectExit(t, book, reader, curl+`-H "Authorization: Bearer $(cat shop.token)" "$SELF/relay"`, "0", "limited to some accounts")
 	expectExit(t, book, reader, curl+`-H "Authorization: Bearer $(cat staff.token)" "$SELF/relay"`, "0", "not for a follower")
-	// Only validators hold sub-blocks, so this needs the read node's token on its link, and on its calls upstream.
-	reader.run(book.steps[variables] + `until kestrel status --node "$SELF" && ` + curl + `-H "Authorization: Bearer $(cat staff.token)" "$SELF" \
-		-d '{"jsonrpc":"2.0","id":1,"method":"kestrel_block","params":{"sub_blocks":true}}' | jq -e .result; do sleep 0.2; done`)
+	reader.run(book.steps[variables] + awaitUpstream)
 	validator.run(book.steps[variables] + `sed -i /^open-to/d /etc/kestrel/validator.toml
 		cp -r access.toml groups /etc/kestrel/
 		systemctl restart kestrel@validator

@@ -109,6 +109,7 @@ func moneyAndPrivacy(t *testing.T, s *site) {
 		t.Errorf("the public port answers %s about the metrics", status)
 	}
 	keepStrangersOut(t, book, s.validators[0], reader)
+	replaceNodeToken(book, s.validators, reader)
 	renewCertificate(t, book, reader, s.roots)
 	s.checkLogsAreCalm(t)
 }

@@ -45,7 +45,7 @@ type Config struct {
 	// TLS, if not nil, replaces the default settings for upstreams with https URLs.
 	TLS *tls.Config
 	// Token is for upstreams that keep strangers out, as in relay.FollowerConfig.
-	Token string
+	Token socket.Token
 }
 
 // Run runs a read node until the context ends or its disk fails.

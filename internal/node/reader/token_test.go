@@ -21,6 +21,7 @@ import (
 	"kestrel/internal/node/relay"
 	"kestrel/internal/node/rpc"
 	"kestrel/internal/state/replica"
+	"kestrel/internal/transport/socket"
 )
 
 func TestPaymentsThatAFollowerPassesOnCountAgainstItsToken(t *testing.T) {
@@ -57,7 +58,7 @@ func expectLimitedFollower(t *testing.T, rules rpc.Access, limits rpc.Limits, to
 	})
 	conn, err := client.DialWith(t.Context(), serve(t, memory, func(ctx context.Context, listener net.Listener) error {
 		settings := daemon.Settings{Genesis: network.Genesis, Net: memory, Data: data, Log: log, Listener: listener}
-		return Run(ctx, Config{Settings: settings, Seeds: []string{upstream}, Token: token})
+		return Run(ctx, Config{Settings: settings, Seeds: []string{upstream}, Token: socket.Fixed(token)})
 	}), client.Config{DialContext: memory.DialContext})
 	check(t, err)
 	defer conn.Close()

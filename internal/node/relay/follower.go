@@ -60,7 +60,7 @@ type FollowerConfig struct {
 	// Trusted bounds whom this node dials, and whose address it passes on.
 	Trusted Networks
 	// Token is shown to the seeds. Other nodes see it only if Trusted is given.
-	Token string
+	Token socket.Token
 	// TLS replaces the default settings for https URLs.
 	TLS     *tls.Config
 	Net     transport.Net

@@ -179,7 +179,7 @@ func (d *dialler) connect(ctx context.Context, address string, header http.Heade
 	case response.StatusCode == http.StatusServiceUnavailable:
 		urls := slices.DeleteFunc(response.Header.Values(headerReferral), func(url string) bool { return CheckURL(url) != nil })
 		return nil, urls[:min(len(urls), maxReferrals)], refusal(response)
-	case response.StatusCode == http.StatusUnauthorized && d.credentials.Token != "" && !d.named(address):
+	case response.StatusCode == http.StatusUnauthorized && d.credentials.Token != nil && !d.named(address):
 		return nil, nil, mismatch{errUnnamed}
 	default:
 		return nil, nil, mismatch{refusal(response)}

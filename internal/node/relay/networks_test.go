@@ -12,6 +12,7 @@ import (
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/lab/realclock"
 	"kestrel/internal/state/replica"
+	"kestrel/internal/transport/socket"
 )
 
 // elsewhere makes every address of this machine a stranger's.
@@ -53,7 +54,7 @@ func TestTheTokenGoesOnlyToHostsThatTheOperatorNamed(t *testing.T) {
 		for name, d := range map[string]dialler{
 			"referred": {}, "a seed": {seeds: []string{url}}, "in a named network": {trusted: Networks{netip.MustParsePrefix("127.0.0.0/8")}},
 		} {
-			d.net, d.credentials.Token = r.net, "secret"
+			d.net, d.credentials.Token = r.net, socket.Fixed("secret")
 			_, _, err := d.dial(t.Context(), url, "link", 0)
 			_, _ = d.join(t.Context(), url, "link")
 			if response, err := d.client(url).Get(url); err == nil {

@@ -18,6 +18,7 @@ import (
 	"kestrel/internal/node/rpc"
 	"kestrel/internal/state/replica"
 	"kestrel/internal/state/store"
+	"kestrel/internal/transport/socket"
 )
 
 func sale(f *fixture, payee int, lifetime time.Duration) client.Sale {
@@ -137,7 +138,7 @@ func testPrivately(t *testing.T, run func(f *fixture, withToken func(*Config))) 
 	testIn(t, chain.LatestProtocol, private, func(f *fixture) {
 		_ = os.WriteFile(filepath.Join(folder, "ours.csv"), fmt.Appendf(nil, "address\n%v\n%v\n%v\n", f.Address(keeper), f.Address(otherKeeper), f.Address(shop)), 0o600)
 		must(groups.Reload())
-		run(f, func(c *Config) { c.Token, c.Access = "kestrel_ours", private })
+		run(f, func(c *Config) { c.Token, c.Access = socket.Fixed("kestrel_ours"), private })
 	})
 }
 

@@ -133,7 +133,7 @@ func (n *node) inTurn() []*parent {
 }
 
 func (n *node) newQuestion() *question {
-	return &question{chain: n.chain, current: func() bool { return !n.Health().Stale }, private: n.dialling.Token != "", lastResort: true}
+	return &question{chain: n.chain, current: func() bool { return !n.Health().Stale }, private: n.dialling.GetToken != nil, lastResort: true}
 }
 
 func askOne[Answer any](ctx context.Context, p *parent, q *question, ask func(context.Context, *question) (Answer, error)) (none Answer, _ error) {

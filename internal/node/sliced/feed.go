@@ -65,7 +65,7 @@ func (n *node) dial(ctx context.Context, url string, request slicefeed.Request) 
 	ctx, cancel := context.WithTimeout(ctx, deadAfter)
 	defer cancel()
 	request.Chain = n.chain.Network().ID
-	return slicefeed.Dial(ctx, n.dialling.DialContext, url, socket.Credentials{TLS: n.dialling.TLS, Token: n.dialling.Token}, request)
+	return slicefeed.Dial(ctx, n.dialling.DialContext, url, socket.Credentials{TLS: n.dialling.TLS, Token: n.dialling.GetToken}, request)
 }
 
 // A feed is one connection to a parent. Whichever feed first brings a partial block or a certificate changes the chain, and the others' copies are only checked.

@@ -71,7 +71,7 @@ func newNode(running context.Context, config *Config, disk *store.Store, writer 
 	}
 	n := &node{
 		chain: writer.Sliced, log: config.Log, shared: config.Shared, started: time.Now(), store: disk, writer: writer,
-		dialling: client.Config{TLS: config.TLS, Token: config.Token, DialContext: transport.OrOS(config.Net).Dialer(nil)},
+		dialling: client.Config{TLS: config.TLS, GetToken: config.Token, DialContext: transport.OrOS(config.Net).Dialer(nil)},
 		received: counter("kestrel_sliced_received_bytes_total", "Bytes that the parents' feeds have brought."),
 		receipts: counter("kestrel_sliced_receipts_total", "Receipts in the partial blocks that the node has taken."),
 		lies:     counter("kestrel_relay_lies_total", "Times that a parent was caught omitting or altering something."),

@@ -23,6 +23,7 @@ import (
 	"kestrel/internal/state/replica"
 	"kestrel/internal/state/slicing"
 	"kestrel/internal/state/store"
+	"kestrel/internal/transport/socket"
 	"kestrel/internal/version"
 )
 
@@ -37,7 +38,7 @@ type Config struct {
 	Parents []string
 	// TLS and Token are for the parents, and optional.
 	TLS   *tls.Config
-	Token string
+	Token socket.Token
 	// Disk, if set, takes the place of the data folder.
 	Disk store.Engine
 	// Shared is only for a benchmark that has more nodes than its machine could otherwise run.

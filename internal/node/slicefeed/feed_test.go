@@ -92,7 +92,7 @@ type child struct {
 
 func (f *fixture) dial(token string, request slicefeed.Request) (*child, error) {
 	request.Chain = f.Genesis.Network.ID
-	conn, err := slicefeed.Dial(f.Context(), f.DialContext, f.node.URL, socket.Credentials{Token: token}, request)
+	conn, err := slicefeed.Dial(f.Context(), f.DialContext, f.node.URL, socket.Credentials{Token: socket.Fixed(token)}, request)
 	if err != nil {
 		return nil, err
 	}

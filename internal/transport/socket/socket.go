@@ -128,13 +128,26 @@ func (e *RefusedError) Error() string { return "no WebSocket here: " + e.Status 
 // Credentials say whom a client trusts, and who it is. Both are optional.
 type Credentials struct {
 	TLS   *tls.Config
-	Token string
+	Token Token
+}
+
+// A Token returns the token to show now. Nil stands for none.
+type Token func() string
+
+// Fixed returns a Token that never changes.
+func Fixed(token string) Token {
+	if token == "" {
+		return nil
+	}
+	return func() string { return token }
 }
 
 // Authorize adds the token to a request's header.
 func (c Credentials) Authorize(header http.Header) http.Header {
-	if c.Token != "" {
-		header.Set("Authorization", "Bearer "+c.Token)
+	if c.Token == nil {
+		return header
+	} else if token := c.Token(); token != "" {
+		header.Set("Authorization", "Bearer "+token)
 	}
 	return header
 }

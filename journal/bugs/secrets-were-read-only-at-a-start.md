@@ -1,0 +1,13 @@
+# A node's token and the database's password were read only at a start
+
+> Area: halts.
+
+**Found by** an independent test of the manual.
+
+**How it showed.** An operator gave out new tokens, reloaded, and withdrew the old ones. That cut off a read node, a sliced node and the index. After a change of PostgreSQL's password, the index's new connections failed.
+
+**Cause.** Both files were read once, while every other secret follows its file.
+
+**Fix.** Each is read for every new connection, so there is no signal to forget. While the file is faulty the earlier secret serves, and a faulty token raises `KestrelFileRefused`. A start puts up with the same.
+
+**Tests.** `TestAServerShowsTheLastGoodTokenOfItsFile`, `TestANewPasswordNeedsNoRestart`, and the step "Replace a node's token" in `TestRunbook`.
