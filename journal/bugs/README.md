@@ -241,6 +241,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [Validators cannot be upgraded one at a time from an earlier build](rolling-upgrade-never-links.md).
 - [The first start failed on a host that was prepared as the runbook says](runbook-user-cannot-prepare-the-folder.md).
 - [A second validator that never ran ended the chain](second-validator-that-never-runs-ends-the-chain.md).
+- [A node's token and the database's password were read only at a start](secrets-were-read-only-at-a-start.md).
 - [A read node gave up its seed for an hour, if one dial led to itself](seed-that-led-to-itself.md).
 - [Three settings did not do what they said](settings-as-people-type-them.md).
 - [A sliced node judged a parent only by its feed](sliced-node-judged-a-parent-by-its-feed.md).
@@ -631,6 +632,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [An id that was shown paid came back with another amount](known-refund-id-changes-its-amount.md).
 - [A wallet took its own decline at a link for an earlier call's](links-own-decline-is-retried.md).
 - [A till's repeated capture was called denied at a private index](listed-keys-repeat-is-called-denied.md).
+- [Look-ups overruled the system's resolver](look-ups-overruled-the-system.md).
 - [A validator on a fork's losing side vouched for its chain while it held the restart](losing-validator-hides-a-restart-and-vouches.md).
 - [One node that lied could stop a client with a restart that was held back](lying-node-gives-a-client-a-held-back-restart.md).
 - [At a modest rate a purchase never got its verdict](modest-rate-never-gets-a-verdict.md).
