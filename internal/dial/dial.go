@@ -8,6 +8,7 @@ import (
 	"context"
 	"net"
 	"net/netip"
+	"slices"
 	"time"
 )
 
@@ -37,18 +38,50 @@ func through(lookup func(context.Context, string) ([]string, error), dial Func) 
 		if err != nil {
 			return nil, &net.OpError{Op: "dial", Net: network, Err: err}
 		}
-		conn, failures := connections.First(ctx, address, ips, func(ctx context.Context, ip string) (net.Conn, error) {
-			conn, err := dial(ctx, network, net.JoinHostPort(ip, port))
-			if tcp, ok := conn.(*net.TCPConn); ok && len(ips) > 1 {
-				conn = newTrial(tcp, func() { connections.passOver(address, ips, ip) })
-			}
-			return conn, err
-		})
+		n := name{address, ips, func(ctx context.Context, ip string) (net.Conn, error) {
+			return dial(ctx, network, net.JoinHostPort(ip, port))
+		}}
+		conn, failures := connections.First(ctx, address, ips, n.connect)
 		if failures != nil {
 			return nil, failures[0]
 		}
 		return conn, nil
 	}
+}
+
+// A name is a host and port, with the host's addresses.
+type name struct {
+	address string
+	ips     []string
+	dial    func(ctx context.Context, ip string) (net.Conn, error)
+}
+
+func (n name) connect(ctx context.Context, ip string) (net.Conn, error) {
+	conn, err := n.dial(ctx, ip)
+	if err != nil || len(n.ips) == 1 {
+		return conn, err
+	}
+	return newTrial(ctx, conn, rivals{
+		passOver: func() { connections.passOver(n.address, n.ips, ip) },
+		ask:      func(ctx context.Context, opening []byte) *answered { return n.askOthers(ctx, ip, opening) },
+	}), nil
+}
+
+// askOthers says an opening to the addresses after one, and lets later connections begin at the first that answers.
+func (n name) askOthers(ctx context.Context, silent string, opening []byte) *answered {
+	race := Race[*answered]{HeadStart: firstWordPatience, Discard: func(loser *answered) { _ = loser.Close() }}
+	place := slices.Index(n.ips, silent)
+	winner, failures := race.First(ctx, n.address, slices.Concat(n.ips[place+1:], n.ips[:place]), func(ctx context.Context, ip string) (*answered, error) {
+		conn, err := n.dial(ctx, ip)
+		if err != nil {
+			return nil, err
+		}
+		return say(ctx, conn, opening)
+	})
+	if failures == nil {
+		connections.remember(n.address, race.winners[n.address])
+	}
+	return winner
 }
 
 func isIP(host string) bool {

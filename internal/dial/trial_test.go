@@ -1,16 +1,24 @@
 package dial
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"kestrel/internal/lab/knownissue"
+	"kestrel/internal/wait"
 )
 
 // frozenFirst has a name whose first address is frozen, whose second refuses, and whose third is well.
@@ -70,7 +78,83 @@ func TestAFrozenAddressIsPassedOverWhileItsCallersStillWait(t *testing.T) {
 	t.Fatal("every connection is to the frozen server")
 }
 
-func TestKnownIssueAProgramsFirstConnectionIsToAFrozenAddress(t *testing.T) {
-	_, well := frozenFirst(t)()
-	knownissue.Expect(t, "it reaches the frozen server", !well)
+// servers has a name with an address for each delay. A server echoes what it reads after its delay, and counts the openings.
+func servers(t *testing.T, delays ...time.Duration) (_ net.Conn, heard *atomic.Int32) {
+	heard = new(atomic.Int32)
+	var ips []string
+	for i := range delays {
+		ips = append(ips, fmt.Sprint("127.0.0.", i))
+	}
+	connections.remember("node.test:1", "")
+	conn, err := through(func(context.Context, string) ([]string, error) { return ips, nil }, func(_ context.Context, _, address string) (net.Conn, error) {
+		near, far := net.Pipe()
+		go func() {
+			defer far.Close()
+			opening := make([]byte, 100)
+			n, _ := far.Read(opening)
+			heard.Add(1)
+			if wait.For(t.Context(), delays[slices.Index(ips, strings.TrimSuffix(address, ":1"))]) {
+				_, _ = io.Copy(far, io.MultiReader(bytes.NewReader(opening[:n]), far))
+			}
+		}()
+		return near, nil
+	})(t.Context(), "tcp", "node.test:1")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = conn.Close() })
+	return conn, heard
+}
+
+func TestAFirstConnectionGetsPastFrozenAddressesIfItsOpeningMayBeRepeated(t *testing.T) {
+	const frozen, hello, question = time.Hour, "\x16\x03\x01hello", "GET / HTTP/1.1\r\n\r\n"
+	for _, c := range []struct {
+		opening string
+		delays  []time.Duration
+		took    time.Duration
+		heard   int32
+	}{
+		{hello, []time.Duration{0, 0}, 0, 1},
+		{hello, []time.Duration{frozen, 0}, time.Second, 2},
+		{question, []time.Duration{frozen, frozen, 0}, 2 * time.Second, 3},
+		{question, []time.Duration{3 * time.Second, frozen}, 3 * time.Second, 2},
+		{"POST / HTTP/1.1\r\n\r\n", []time.Duration{frozen, 0}, frozen, 1},
+		{"GET / HTTP/1.1\r\nUpgrade: websocket\r\n\r\n", []time.Duration{frozen, 0}, frozen, 1},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			conn, heard := servers(t, c.delays...)
+			began := time.Now()
+			for _, text := range []string{c.opening, "and more"} {
+				echo := make([]byte, len(text))
+				_, _ = io.WriteString(conn, text)
+				if _, err := io.ReadFull(conn, echo); err != nil || string(echo) != text {
+					t.Fatalf("%q came back as %q, %v", text, echo, err)
+				}
+			}
+			if time.Since(began) != c.took || heard.Load() != c.heard {
+				t.Errorf("%q with delays of %v took %v, and %d servers heard it", c.opening, c.delays, time.Since(began), heard.Load())
+			}
+		})
+	}
+}
+
+func TestADeadlineOutlastsAMoveToAnotherAddress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		conn, _ := servers(t, time.Hour, 0)
+		_ = conn.SetDeadline(time.Now().Add(time.Minute))
+		_, _ = io.WriteString(conn, "GET /")
+		if echo, err := io.ReadAll(conn); string(echo) != "GET /" || !errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Fatalf("got %q, %v", echo, err)
+		}
+	})
+}
+
+func TestKnownIssueAFirstPostWithoutTLSWaitsForAFrozenAddress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		conn, _ := servers(t, time.Hour, 0)
+		_ = conn.SetDeadline(time.Now().Add(time.Minute))
+		_, _ = io.WriteString(conn, "POST /")
+		_, err := conn.Read(make([]byte, 1))
+		knownissue.Expect(t, "it times out", err != nil)
+	})
 }

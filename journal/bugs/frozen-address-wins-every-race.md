@@ -11,12 +11,12 @@
 **Fix.** If a new connection to one of several addresses brings no byte within a second, or before it is closed, the next one begins at the following address. The SDK moves on when a WebSocket does not open.
 Subscribers and commands then went on after 2 to 6 s, and the webhook after 18.
 
-A command that asks an index, and an empty archive that lists its bucket, exit after one failure. So they give a TLS handshake only 5 and 15 s, and then dial again.
+That left a program's first connection at the frozen address. So after that second, a Go program also says its opening to the other addresses, and the connection moves to the first that answers. That covers TLS's hello, and a plain `GET` or `HEAD`.
 
-**Not chosen.** Taking the addresses in turn needs no wrapper, but sends half of all new connections to the frozen server. Repeating a slow query at the next address would double the load on an index that is merely busy.
+**Not chosen.** Taking the addresses in turn needs no wrapper, but sends half of all new connections to the frozen server. A plain upgrade to a WebSocket is not repeated: it may carry a payment, and the second node's refusal would then not be sure. The libraries dial again after one silence.
 
-**What remains.** The call that meets the frozen server still waits out its timeout: 15 s for a webhook, and a minute for a bucket. Without TLS there is no handshake to time, so those two programs still fail. The SDK reaches an index through `fetch`, which chooses its own address.
+**Cost.** Without TLS, a slow first question on a connection reaches each of a name's addresses.
+
+**What remains.** A plain `POST` cannot be repeated, so the first webhook to such a name waits out its 15 s. The SDK reaches an index through `fetch`, which chooses its own address. Shown by `TestKnownIssueAFirstPostWithoutTLSWaitsForAFrozenAddress`.
 
 **Tests.** `trial_test.go` in internal/dial, and the SDK's `lookup.test.ts`.
-
-**What was open at commit 55fcbc4c.** If a name's first address takes connections and says nothing, a program's first call to it times out. Without TLS, a command that asks an index then fails every time, and an empty archive with a bucket does not start. The SDK's calls to an index may keep failing. Name another address. Shown by `TestKnownIssueAProgramsFirstConnectionIsToAFrozenAddress`.
