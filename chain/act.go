@@ -112,6 +112,7 @@ var changeKinds = []changeKind{
 	{14, "unit", (*SetUnit)(nil)},
 	{15, "waiver", (*WaiveHandover)(nil)},
 	{24, "records", (*SetRecordLimit)(nil)},
+	{32, "resume", (*ColdStart)(nil)},
 }
 
 func (a *Act) kind() changeKind {

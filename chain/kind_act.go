@@ -105,6 +105,7 @@ func ReadWrappedAct(d *Decoder, chain Hash) (*Act, Purchase, ID) {
 	before, expiry, a := len(d.rest), Expiry(d.Uint32()), new(Act)
 	a.Read(d)
 	d.Require(a.Chain == chain, "an act for another chain")
+	d.Require(a.Kind() != "resume", "unknown kind of act") // No version of the protocol has it.
 	d.Require(expiry != Never, "no such expiry")
 	d.Require(len(chain)+2+before-len(d.rest) <= MaxActPaymentSize, "an oversized act")
 	purchase, id := a.terms(expiry)

@@ -25,7 +25,7 @@ A deadline does not help either, since retired keys can sign anew. A node drops 
 
 ## A second first start
 
-A genesis now has [a last day for `--first`](bugs/first-start-never-expires.md). Before it, rebuilt founders and new ones hold and hear the same.
+A genesis now has [a last day for `--first`](bugs/first-start-never-expires.md). Before it, a founder must [show that it is new](signing-the-order.md).
 [The emptied founder's case](bugs/known-removed-founder-refills-the-others.md) follows from this one.
 
 ## Most disks of a restart, or beside newcomers, are lost
@@ -82,7 +82,7 @@ Blocks stay final meanwhile, and the next seal covers them all.
 | the simulator avoids or excuses | test |
 |---|---|
 | the loss of most disks that a restart keeps | `TestKnownIssueARestartIsStrandedIfMostOfItsDisksAreLostAndTheRestRestart` |
-| a mistaken first start that is repeated, and a founder that halts on meeting it | `TestKnownIssueRebuiltFoundersBeginASecondChainAndRefillEachOther` |
+| a mistaken first start that is repeated, and a founder that halts on meeting it | `TestOnlyAMemoryOlderThanTheChainBeginsItWithoutTheOperators` |
 | proofs that are lost to a change of members | `TestKnownIssueAShortStopAcrossAChangeOfMembersCostsAProof` |
 | a crash just as a newcomer votes | `TestKnownIssueCrashesJustAsANeededNewcomerRejoinsNeedAnOrder` |
 

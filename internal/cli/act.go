@@ -51,6 +51,8 @@ type actSignCommand struct {
 	Out     string     `placeholder:"FILE" help:"Write the signed act here, and leave the first file as it is."`
 	ChainID chain.Hash `name:"chain-id" env:"KESTREL_CHAIN_ID" placeholder:"ID" help:"Refuse an act for any other chain."`
 	Yes     bool       `help:"Sign without asking."`
+	// NeverTookEffect is a person's word against the key's memory, so it names each act, and the key forgets none.
+	NeverTookEffect []chain.Hash `placeholder:"DIGEST" help:"For an order to resume: the acts that this key has signed, and that the order would undo, if they never took effect."`
 }
 
 func (c *actSignCommand) Run(out io.Writer) error {
@@ -66,13 +68,17 @@ func (c *actSignCommand) Run(out io.Writer) error {
 		return err
 	}
 	fmt.Fprintln(out, file.Describe())
+	notes := notesOf(c.Key, key.public, file.Act.Chain)
+	if err := notes.checkColdStart(file.Act, c.NeverTookEffect); err != nil {
+		return fmt.Errorf("nothing was signed: %w", err)
+	}
 	if !c.Yes && !confirm(out, fmt.Sprintf("Sign this with key %#x?", key.public[:])) {
 		return errors.New("nothing was signed")
 	}
 	if err := key.approve(file.Act); err != nil {
 		return err
 	}
-	if err := noteSuccessor(file.Act, c.Key, key.public); err != nil {
+	if err := notes.add(file.Act); err != nil {
 		return fmt.Errorf("nothing was signed: %w", err)
 	}
 	return saveSigned(out, file, file.Save, cmp.Or(c.Out, c.File))
@@ -137,6 +143,8 @@ func (s *actSubmitCommand) Run(ctx context.Context, out io.Writer) error {
 	switch file.Act.Change.(type) {
 	case *chain.Restart:
 		return exitError{fmt.Errorf("%w. Only release 0.3.0 can finish or cancel one that is under way", chain.ErrNoRestarts), exitUsage}
+	case *chain.ColdStart:
+		return exitError{fmt.Errorf("give this order to the validator that drafted it: kestrel resume --order %s --data DIR", s.File), exitUsage}
 	case *chain.End:
 		return s.submitEnd(ctx, out, file.Act)
 	case *chain.WaiveHandover:

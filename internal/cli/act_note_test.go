@@ -10,6 +10,7 @@ import (
 	"kestrel/chain"
 	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/state/actfile"
+	"kestrel/internal/state/keyfile"
 )
 
 func TestAKeySignsOneSuccessorOfAChain(t *testing.T) {
@@ -42,5 +43,49 @@ func TestKnownIssueACopyOfAKeySignsASecondSuccessor(t *testing.T) {
 			err = run(w.context(), []string{"act", "sign", filepath.Join(dir, "act"), "--key", filepath.Join(dir, "key"), "--yes"}, io.Discard)
 		}
 		knownissue.Expect(t, "it signs both", err == nil)
+	})
+}
+
+func TestAKeySignsNoOrderToResumeFromBeforeWhatItHasSigned(t *testing.T) {
+	onVirtualClock(t, func(t *testing.T, w *wallet) {
+		network := w.Network.Network
+		epoch2 := &chain.SetValidators{NewEpoch: chain.NewEpoch{Epoch: 2, Protocol: chain.LatestProtocol}}
+		for name, test := range map[string]struct {
+			earlier chain.Change
+			order   chain.ColdStart
+			signs   bool
+		}{
+			"an earlier epoch":        {earlier: epoch2, order: chain.ColdStart{Epoch: 1}},
+			"the latest epoch":        {earlier: epoch2, order: chain.ColdStart{Epoch: 2}, signs: true},
+			"a first start":           {earlier: epoch2, order: chain.ColdStart{First: true}},
+			"former operators":        {earlier: &chain.SetOperators{Operators: network.Operators}},
+			"the present operators":   {earlier: &chain.SetOperators{Operators: network.Operators}, order: chain.ColdStart{Appointments: 1}, signs: true},
+			"an ended chain":          {earlier: new(chain.End)},
+			"a second first start":    {earlier: &chain.ColdStart{First: true, Roll: 1}, order: chain.ColdStart{First: true, Roll: 3}},
+			"the same first start":    {earlier: &chain.ColdStart{First: true, Roll: 1}, order: chain.ColdStart{First: true, Roll: 1}, signs: true},
+			"another cold start":      {earlier: &chain.ColdStart{Epoch: 1, Roll: 1}, order: chain.ColdStart{Epoch: 1, Roll: 3}, signs: true},
+			"before the last order":   {earlier: &chain.ColdStart{Epoch: 1}},
+			"a change of the reserve": {earlier: new(chain.SetReserve), signs: true},
+		} {
+			key := filepath.Join(t.TempDir(), "key")
+			succeed(t, keyfile.Save(key, w.OperatorKeys[0]))
+			sign := func(act *chain.Act, flags ...string) bool {
+				path := filepath.Join(t.TempDir(), "act")
+				succeed(t, (&actfile.File{Network: network, Act: act}).Create(path))
+				err := run(w.context(), append([]string{"act", "sign", path, "--key", key, "--yes"}, flags...), io.Discard)
+				file, unread := actfile.Load(path)
+				if succeed(t, unread); (err == nil) != (len(file.Act.Approvals) == 1) {
+					t.Errorf("%s: %d signatures, and %v", name, len(file.Act.Approvals), err)
+				}
+				return err == nil
+			}
+			earlier, order := &chain.Act{Chain: network.ID, Change: test.earlier}, &chain.Act{Chain: network.ID, Change: &test.order}
+			if !sign(earlier) || sign(order) != test.signs {
+				t.Errorf("%s: the order should be signed: %t", name, test.signs)
+			}
+			if !sign(order, "--never-took-effect", earlier.Digest().String()) || sign(order) != test.signs {
+				t.Errorf("%s: naming the act must excuse it, and only once", name)
+			}
+		}
 	})
 }

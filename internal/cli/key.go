@@ -82,7 +82,11 @@ func (k *keyNewCommand) save() error {
 	_, _ = rand.Read(seed[:]) // It never fails.
 	key := chain.NewKey(seed)
 	if k.Anchor == "" {
-		return keyfile.Save(k.File, key)
+		if err := keyfile.Save(k.File, key); err != nil {
+			return err
+		}
+		_ = keyfile.BirthOf(k.File, key.Public()).Create() // Only a founder without an anchor needs it, and the operators can stand in for it.
+		return nil
 	}
 	if err := checkAnchorPlace(k.Anchor, k.File); err != nil {
 		return err

@@ -14,6 +14,6 @@ The file remains for earlier versions and for successors. A folder of 0.2.0 lack
 
 **Cost.** Operators must agree on one more input, and a launch that slips needs a new genesis. The check trusts one host's clock.
 
-**Still open** before that day, and for a genesis of version 3 or earlier that is built anew.
+**Second fix.** That left the days before, and a genesis of version 3 or earlier that is built anew. The validator that takes the order must now [show that it has never begun the chain](../signing-the-order.md), which a rebuilt one cannot.
 
-**Test.** `TestAGenesisCanBeBegunOnlyInItsTime` and `TestRebuiltFoundersDoNotBeginAGenesisWhoseDayHasPassed`.
+**Test.** `TestAGenesisCanBeBegunOnlyInItsTime`, `TestOnlyAMemoryOlderThanTheChainBeginsItWithoutTheOperators` and `TestRebuiltFoundersDoNotBeginAGenesisWhoseDayHasPassed`.

@@ -14,8 +14,6 @@ We first asked for it only if most hosts had no record. That missed hosts that a
 
 **Cost.** Every runbook must add the flag. No message has changed.
 
-**Still open** if the number is too low, and no read node is in reach. To refuse 0 would end a network without read nodes at every power cut.
+**Second fix.** Both numbers could still be wrong, with no read node in reach. So [the operators now sign the order](../signing-the-order.md), and a key that has signed a later epoch refuses. A cold start waits for them.
 
-**Test.** `TestAnOrderThatIsCheckedAgainstNothingIsRefused`, and `TestKnownIssueAWrongEpochResumesHostsThatHaveAllForgottenTheNext`.
-
-**What was open at commit 55fcbc4c.** Without anchors, a mistaken `resume` on whole images, which no read node reaches, can undo final payments. So can `--first` on rebuilt founders, before the genesis's last day. Stop all of those before you empty any. Shown by `TestKnownIssueAWrongEpochResumesHostsThatHaveAllForgottenTheNext`, `TestKnownIssueRebuiltFoundersBeginASecondChainAndRefillEachOther`.
+**Test.** `TestAnOrderThatIsCheckedAgainstNothingIsRefused`, `TestImagesOfAnEarlierEpochAreNotResumedByAWrongNumberOrAnOldOrder` and `TestAKeySignsNoOrderToResumeFromBeforeWhatItHasSigned`.

@@ -189,6 +189,11 @@ func (f *folder) create(ctx context.Context, config Config) (*genesis.Genesis, e
 			return nil, err
 		}
 	}
+	for i, key := range validators {
+		if err := keyfile.BirthOf(f.validatorKey(i), key).Create(); err != nil {
+			return nil, err
+		}
+	}
 	draft := f.genesis() + ".new"
 	if err := g.Save(draft); err != nil {
 		return nil, err

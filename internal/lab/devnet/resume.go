@@ -2,6 +2,7 @@ package devnet
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 
@@ -24,7 +25,17 @@ func (n *Network) attend(ctx context.Context, v *Node, first bool) {
 				order.Epoch = n.latestEpoch(ctx)
 			}
 			attempt, cancel := context.WithTimeout(ctx, probeTimeout)
-			_, _ = validator.Resume(attempt, v.data, order) // Its status says why it still waits.
+			_, err := validator.Resume(attempt, v.data, order, nil) // Its status says why it still waits.
+			cancel()
+			unsigned, ok := errors.AsType[*validator.UnsignedError](err)
+			if !ok {
+				continue
+			}
+			for i := range Operators {
+				unsigned.Draft.Act.Approve(OperatorKey(unsigned.Draft.Network.Name, i))
+			}
+			attempt, cancel = context.WithTimeout(ctx, probeTimeout)
+			_, _ = validator.Resume(attempt, v.data, order, unsigned.Draft.Act)
 			cancel()
 		}
 	}

@@ -24,8 +24,11 @@ func resumeAfterPowerCut(t *testing.T, book *runbook, validators []*host, reader
 	expectExit(t, book, validators[1], "kestrel resume --epoch 0 --data /var/lib/kestrel/validator", "1", "the disks are not of epoch 0")
 	expectExit(t, book, validators[1], "kestrel resume --data /var/lib/kestrel/validator --epoch "+epoch, "1", "Add --at-least")
 	locked := strings.TrimSpace(reader.run(book.steps[variables] + `kestrel status --json --node "$SELF" > status.json 2> /dev/null || true; jq -e .locked.seq status.json`))
+	expectExit(t, book, validators[1], "kestrel resume --data /var/lib/kestrel/validator --at-least 0 --epoch "+epoch, "1", "the operators must sign it")
 	book.steps[step] = "EPOCH=" + epoch + " LOCKED=" + locked + "\n" + book.steps[step]
-	if said := book.follow(step, validators[1])[0]; said != "The chain is running.\n" {
+	book.follow(step, validators[1])
+	book.follow("Sign an act", validators[1:]...)
+	if said := book.follow("Give the order", validators[1])[0]; !strings.HasSuffix(said, "\nThe chain is running.\n") {
 		t.Errorf("the command says %q", said)
 	}
 	book.follow("Wait for the network", reader)

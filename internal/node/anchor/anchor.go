@@ -159,10 +159,13 @@ func Open(dir string, chainID chain.Hash, key chain.PublicKey) (_ *Anchor, err e
 func (a *Anchor) Close() { _, _ = a.file.Close(), a.lock.Close() } // Every write has been synced.
 
 // State returns what the anchor remembers of the chain.
-func (a *Anchor) State() signstate.State {
+func (a *Anchor) State() signstate.State { return a.StateOn(a.chainID) }
+
+// StateOn is like State, for any chain.
+func (a *Anchor) StateOn(id chain.Hash) signstate.State {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.record.state(a.chainID)
+	return a.record.state(id)
 }
 
 // Update changes that, and returns once it is durable.

@@ -92,7 +92,7 @@ func TestRestartsOfABareMajority(t *testing.T) {
 		if err := RetireDisk(n.members[0].dir); !errors.Is(err, store.ErrInUse) {
 			t.Errorf("retiring the disk of a running validator gave %v", err)
 		}
-		if must(Resume(t.Context(), n.members[0].dir, recovery.Order{})) {
+		if must(n.order(t.Context(), recovery.Order{})) {
 			t.Error("a chain that runs needed an order")
 		}
 

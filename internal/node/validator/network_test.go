@@ -83,13 +83,20 @@ func newRealNetwork(t *testing.T, dir string, size int) *network {
 }
 
 func startNetwork(t *testing.T, version chain.Protocol, on transport.Net, peers []string, dir string, adjust ...func(v int, config *Config)) *network {
+	_, err := os.Stat(filepath.Join(dir, "0"))
+	n := launchNetwork(t, version, on, peers, dir, adjust...)
+	status := n.expectStatus(0, "asks for an order", func(s api.Status) bool { return strings.Contains(s.Reason, "kestrel resume") })
+	n.resume(recovery.Order{First: err != nil, Epoch: status.Epoch})
+	return n
+}
+
+// launchNetwork starts the validators, and gives no order.
+func launchNetwork(t *testing.T, version chain.Protocol, on transport.Net, peers []string, dir string, adjust ...func(v int, config *Config)) *network {
 	size := len(peers)
 	n := &network{Network: chaintest.NewNetworkIn(version, size, 2, 0), t: t, net: on, peers: peers, adjust: adjust}
 	for v := range size {
 		n.members = append(n.members, &member{dir: filepath.Join(dir, fmt.Sprint(v)), runtimeDir: t.TempDir()})
 	}
-	_, err := os.Stat(n.members[0].dir)
-	first := err != nil
 	t.Cleanup(func() {
 		for _, m := range n.members {
 			m.cancel()
@@ -101,8 +108,6 @@ func startNetwork(t *testing.T, version chain.Protocol, on transport.Net, peers 
 	for v := range size {
 		n.start(v)
 	}
-	status := n.expectStatus(0, "asks for an order", func(s api.Status) bool { return strings.Contains(s.Reason, "kestrel resume") })
-	n.resume(recovery.Order{First: first, Epoch: status.Epoch})
 	return n
 }
 
@@ -110,14 +115,32 @@ func (n *network) resume(order recovery.Order) {
 	n.t.Helper()
 	ctx, cancel := context.WithTimeout(n.t.Context(), patience)
 	defer cancel()
-	if _, err := Resume(ctx, n.members[0].dir, order); err != nil {
+	if _, err := n.order(ctx, order); err != nil {
 		n.t.Fatal(err)
 	}
 }
 
+// order gives an order to validator 0, and has the operators sign it if that asks.
+func (n *network) order(ctx context.Context, order recovery.Order) (needed bool, err error) {
+	dir := n.members[0].dir
+	needed, err = Resume(ctx, dir, order, nil)
+	if unsigned, ok := errors.AsType[*UnsignedError](err); ok {
+		return Resume(ctx, dir, order, approved(unsigned.Draft.Act, n.OperatorKeys))
+	}
+	return needed, err
+}
+
+func approved(draft *chain.Act, keys []chain.PrivateKey) *chain.Act {
+	act := &chain.Act{Chain: draft.Chain, Change: draft.Change}
+	for _, key := range keys {
+		act.Approve(key)
+	}
+	return act
+}
+
 // keepOrdering has the order for epoch 0 stand from now on. A payment shows whether it has worked.
 func (n *network) keepOrdering() {
-	go func() { _, _ = Resume(n.t.Context(), n.members[0].dir, recovery.Order{}) }()
+	go func() { _, _ = n.order(n.t.Context(), recovery.Order{}) }()
 }
 
 func (n *network) listen() net.Listener { return must(n.net.Listen("127.0.0.1:0")) }

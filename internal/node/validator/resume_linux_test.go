@@ -94,7 +94,7 @@ func (n *network) expectOrderFails(order recovery.Order, words string) {
 	n.t.Helper()
 	ctx, cancel := context.WithTimeout(n.t.Context(), 5*time.Second)
 	defer cancel()
-	if _, err := Resume(ctx, n.members[0].dir, order); err == nil || !strings.Contains(err.Error(), words) {
+	if _, err := n.order(ctx, order); err == nil || !strings.Contains(err.Error(), words) {
 		n.t.Fatalf("%+v gives %v, want %q", order, err, words)
 	}
 }
@@ -279,8 +279,8 @@ func TestAnOrderFromThePreviousReleasesCommandNeedsAtLeastToo(t *testing.T) {
 	for request, unchecked := range map[string]bool{`{"Epoch":1,"AtLeast":0}`: true, `{"AtLeast":7}`: false, `{"First":true}`: false, `{"Unchecked":false}`: false} {
 		data, got := t.TempDir(), recovery.Order{Unchecked: !unchecked}
 		must(0, os.WriteFile(filepath.Join(data, orderFile), []byte(request), 0o600))
-		must(0, answerOrder(t.Context(), data, func(_ context.Context, order recovery.Order) (orderAnswer, error) {
-			got = order
+		must(0, answerOrder(t.Context(), data, func(_ context.Context, request orderRequest) (orderAnswer, error) {
+			got = request.Order
 			return orderAnswer{}, nil
 		}))
 		if got.Unchecked != unchecked {

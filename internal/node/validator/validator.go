@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -122,6 +123,7 @@ type node struct {
 	progress *progressFile
 	recalled recollection
 	marker   markerKeeper
+	begun    sync.Once
 
 	answers     answers
 	bodies      *bodies

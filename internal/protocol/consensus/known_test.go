@@ -7,36 +7,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/lab/knownissue"
-	"kestrel/internal/protocol/recovery"
-	"kestrel/internal/state/store"
 )
-
-// secondChain rebuilds three founders without anchors whose chain has reached epoch 1, and begins them again. It returns one of the first chain's nodes.
-func secondChain(t *testing.T) (*cluster, *node) {
-	c := latestCluster(t, 3)
-	c.expect(c.offerMove(c.nodes[0]) == nil, "the change is refused")
-	c.untilEpoch(1)
-	c.payFinally(c.nodes[0])
-	first := c.nodes[0]
-	c.wire = nil
-	clear(c.locked)
-	for v := range chain.Validator(3) {
-		c.start(v, new(store.Memory))
-	}
-	c.run(3 * time.Second)
-	knownissue.Expect(t, "a second first start is obeyed", c.nodes[0].Resume(recovery.Order{First: true}) == nil)
-	c.expectProgress()
-	return c, first
-}
-
-func TestKnownIssueRebuiltFoundersBeginASecondChainAndRefillEachOther(t *testing.T) {
-	t.Parallel()
-	c, first := secondChain(t)
-	emptied := c.start(0, new(store.Memory))
-	emptied.AwaitCalls(c.now + 2*time.Second)
-	c.run(4 * time.Second)
-	knownissue.Expect(t, "it fetches the second chain", emptied.locked().Seq > 0 && c.header(emptied, 1).Hash != c.header(first, 1).Hash)
-}
 
 func TestKnownIssueAnOldDisksGuessCostsAProofWithoutAnchors(t *testing.T) {
 	t.Parallel()

@@ -67,7 +67,8 @@ func (c *coldStart) Report() recovery.Report {
 	return report
 }
 
-func (c *coldStart) roll() recovery.Roll {
+// Roll names the processes that an order would cover now.
+func (c *coldStart) Roll() recovery.Roll {
 	return recovery.NewRoll(c.Network, func(v chain.Validator) uint64 {
 		if v == c.Self {
 			return c.Boot
@@ -139,7 +140,7 @@ func (e *Election) epochHasRun() bool {
 // hearReport takes an order that covers the processes we know, and the freeze that we may have missed or forgotten.
 func (c *coldStart) hearReport(r recovery.Report, epochHasRun func() bool) {
 	freeze := min(r.FrozenFor, c.MarkerLifetime())
-	if r.Ordered != 0 && r.Ordered != c.ordered && r.Ordered == c.roll() {
+	if r.Ordered != 0 && r.Ordered != c.ordered && r.Ordered == c.Roll() {
 		c.takeOrder(r.Ordered, freeze, epochHasRun())
 	} else if c.log.Trust != chainlog.DiskRejoined {
 		c.Freeze.Extend(c.Now, freeze)

@@ -25,6 +25,8 @@ type Order struct {
 	Unchecked bool
 	// Closed says why the genesis may not be begun now, or is empty. The validator sets it.
 	Closed string `json:"-"`
+	// Unapproved says why the order rests on one person's word alone, or is nil. The validator sets it too.
+	Unapproved error `json:"-"`
 	// Settled is how long the validators must have been in touch. The read nodes, which may have locked more, need that time to reach them.
 	Settled time.Duration
 }
@@ -63,6 +65,8 @@ func (e Evidence) Check(order Order) error {
 			"that a read node, or your monitoring, has seen. If there is neither, and no disk or host has been restored, give --at-least 0", ErrRefused)
 	case e.InTouchFor < order.Settled:
 		return fmt.Errorf("the validators have only just come in touch, and allow the read nodes %v to reach them", order.Settled)
+	case order.Unapproved != nil:
+		return fmt.Errorf("%w: %w", ErrRefused, order.Unapproved)
 	}
 	return nil
 }
