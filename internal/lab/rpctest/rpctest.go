@@ -8,6 +8,7 @@ import (
 	"context"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"kestrel/api"
@@ -72,6 +73,24 @@ type Node struct {
 	mu        sync.Mutex
 	health    rpc.Health
 	intercept Interceptor
+
+	trails      atomic.Bool
+	trailsSince atomic.Pointer[time.Time]
+}
+
+// Trail keeps the node from following the chain for so long, although it calls itself current.
+func (n *Node) Trail(lasts time.Duration) {
+	n.trails.Store(true)
+	n.trailsSince.Store(new(time.Now()))
+	time.AfterFunc(lasts, func() { n.trails.Store(false) })
+}
+
+// lag is as in rpc.Config.
+func (n *Node) lag() time.Duration {
+	if since := n.trailsSince.Load(); since != nil {
+		return time.Since(*since)
+	}
+	return 0
 }
 
 // An Interceptor takes the place of a node's Submit.
@@ -119,7 +138,7 @@ func (c *Cluster) Serve(prepared *chaintest.Node, limits rpc.Limits) *Node {
 		health: rpc.Health{CaughtUp: true, Lane: chain.Validator(len(c.Nodes) % Lanes)},
 	}
 	config := rpc.Config{Role: api.RoleReader, Genesis: c.Genesis, Replica: n.Reader, Node: n, Limits: limits, Access: c.Access, SubBlocks: c.SubBlocks, Kept: c.Kept, Shed: c.Shed, Checked: c.Checked, Forwards: c.Forwards, Now: time.Now}
-	config.Slices = n.sliceFeed()
+	config.Slices, config.Lag = n.sliceFeed(), n.lag
 	config.Voter = func() api.LogEnd {
 		return api.LogEnd{Keys: []chain.PublicKey{n.Network().Key(n.Health().Lane)}}
 	}
@@ -197,8 +216,9 @@ func (c *Cluster) step(proposer *chaintest.Node) {
 	proposer.ProposeReceipts(c.accepted)
 	c.accepted = nil
 	for _, n := range c.Nodes {
-		if !n.Health().Stale {
+		if !n.Health().Stale && !n.trails.Load() {
 			n.Follow(proposer)
+			n.trailsSince.Store(nil)
 		}
 	}
 }

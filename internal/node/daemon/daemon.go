@@ -199,8 +199,8 @@ type Role struct {
 	Relay *relay.Server
 	// Backfill serves history to those that may follow the node.
 	Backfill *backfill.Backfill
-	// Step is as in rpc.Config.
-	Step func() time.Duration
+	// Step and Lag are as in rpc.Config.
+	Step, Lag func() time.Duration
 	// Absent is optional, as in rpc.Config.
 	Absent func(ctx context.Context, transfer chain.Hash, before uint64) bool
 	// Explain returns attributes for a line in the log that says that the node is not current.
@@ -245,7 +245,7 @@ func (d *Daemon) Serve(ctx context.Context, role Role) error {
 	group.Go(func() error { timed.run(ctx); return nil })
 	group.Go(func() error {
 		return d.ServeAPI(ctx, role.Explain, rpc.Config{
-			Role: role.Name, Replica: d.Replica.Reader, Node: timed, Absent: role.Absent, Shed: role.Shed, Step: role.Step,
+			Role: role.Name, Replica: d.Replica.Reader, Node: timed, Absent: role.Absent, Shed: role.Shed, Step: role.Step, Lag: role.Lag,
 			SubBlocks: role.SubBlocks, Kept: role.Kept, NextNonce: role.NextNonce, Voter: role.Voter, Reports: role.Reports, Checked: checked, Mount: mount, Trace: d.settings.Trace,
 			Slices: d.SliceFeed(role.Name, d.Replica.Feed, slicefeed.NewFull(d.Replica.Reader, role.Relay.SliceStatus)),
 		})

@@ -83,7 +83,7 @@ func Run(ctx context.Context, config Config) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return follower.Run(ctx) })
 	role := daemon.Role{Name: api.RoleReader, Node: node, Relay: follower.Server(), SubBlocks: node.subBlocks, Kept: node.kept, Explain: follower.Explain}
-	role.Step = follower.Step
+	role.Step, role.Lag = follower.Step, follower.Lag
 	asWriter := func(call func()) { follower.AsWriter(ctx, call) }
 	history := backfill.Config{
 		Store: d.Store, Replica: d.Replica.Reader, Seeds: config.Seeds, OnlyRepairs: !config.Archive, Net: config.Net, Log: config.Log,

@@ -22,6 +22,7 @@ import (
 	"kestrel/internal/node/monitor"
 	"kestrel/internal/node/rpc"
 	"kestrel/internal/protocol/branch"
+	"kestrel/internal/protocol/env"
 	"kestrel/internal/protocol/fork"
 	"kestrel/internal/protocol/tree"
 	"kestrel/internal/state/genesis"
@@ -176,6 +177,11 @@ func (f *Follower) Health() rpc.Health {
 		CaughtUp: f.caughtUp.Load(), Stale: reason != "", Reason: reason, CurrentFor: outlook.CurrentFor(now),
 		Lane: outlook.Lane, Upstream: outlook.Upstream, Slow: outlook.Slow,
 	}
+}
+
+// Lag is as in rpc.Config. A validator that vouches for our head may itself have lagged, for as long as it counts as current.
+func (f *Follower) Lag() time.Duration {
+	return f.server.outlook.Load().Age(f.server.now()) + env.FreshFor
 }
 
 // KeepsUp reports whether the node is current, or would be but for its distance.

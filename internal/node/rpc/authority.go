@@ -9,13 +9,13 @@ import (
 )
 
 // checkAuthority refuses a payment that would be void for its key, so that the key's holder learns why. Only execution enforces anything.
-// A node that is not current refuses it too, as behind: it cannot tell a new key from a stranger who signs in another's name.
+// A node that lags cannot leave it to execution: nothing tells a new key from a stranger who signs in another's name.
 func (c *call) checkAuthority(payment *chain.Payment) *api.Error {
 	if payment.Act != nil && !c.viewer.seesAll {
 		return c.checkCaseSigners(payment.Act)
 	}
 	if c.verifiesFirst(payment) {
-		if refusal := c.caller.verify(payment); refusal != nil {
+		if refusal := c.verifyOnce(payment); refusal != nil {
 			return refusal
 		}
 	}
@@ -35,10 +35,8 @@ func (c *call) checkAuthority(payment *chain.Payment) *api.Error {
 			return refuse(c.unreadable(err))
 		}
 	}
-	if !c.verifiesFirst(payment) {
-		if refusal := c.caller.verify(payment); refusal != nil {
-			return refusal
-		}
+	if refusal := c.verifyOnce(payment); refusal != nil {
+		return refusal
 	}
 	return api.Deny(denial)
 }

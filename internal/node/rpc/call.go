@@ -66,6 +66,9 @@ type call struct {
 	disclosure func() *api.Error
 	// permit is set for a limited viewer's subscription, and says whether it may go on.
 	permit func() *api.Error
+	// verified says that its payment's signature has been checked. held is how long that has waited for the node to catch up.
+	verified bool
+	held     time.Duration
 	// bulky says that its response is worth compressing.
 	bulky bool
 }

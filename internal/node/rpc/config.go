@@ -65,7 +65,7 @@ type Node interface {
 	Evidence() []api.Evidence
 }
 
-// Config is what Serve needs. Log, Metrics, Limits, Access, Mount, SubBlocks, Kept, Absent, Forwards, Shed, NextNonce, Voter, Checked and Now are optional.
+// Config is what Serve needs. Log, Metrics, Limits, Access, Mount, SubBlocks, Kept, Absent, Forwards, Shed, Lag, NextNonce, Voter, Checked and Now are optional.
 type Config struct {
 	Role    api.Role
 	Genesis *genesis.Genesis
@@ -97,6 +97,8 @@ type Config struct {
 	Forwards bool
 	// Shed refuses a payment for which the node's own lane is overloaded, or returns nil.
 	Shed func(*chain.Payment) *api.Error
+	// Lag bounds how old the node's state is: it is known to have all that any node had locked so long ago. Without it, a current node has no lag.
+	Lag func() time.Duration
 	// NextNonce returns the nonce that follows an account's transfers in the node's own lane.
 	NextNonce func(context.Context, chain.Address) uint64
 	// Voter returns a validator's Keys, Term, Forgetful and Sure.

@@ -18,7 +18,12 @@ func (c *call) send(p *api.SendParams) *api.Error {
 	if refusal != nil {
 		return refusal
 	}
-	if refusal = c.offer(payment, p); refusal == nil {
+	return c.turnDown(payment, c.offer(payment, p))
+}
+
+// turnDown notes the refusal of a payment that has not been submitted, and returns what to answer. It passes nil on.
+func (c *call) turnDown(payment *chain.Payment, refusal *api.Error) *api.Error {
+	if refusal == nil {
 		return nil
 	}
 	if c.server.SendLog.Note(payment, c.server.SendLog.Now(), refusal); c.server.sends.IsOpen(payment) {
@@ -27,7 +32,7 @@ func (c *call) send(p *api.SendParams) *api.Error {
 	return refusal
 }
 
-// offer returns a refusal only if the payment has not been submitted.
+// offer returns a refusal only if the payment has been neither submitted nor held.
 func (c *call) offer(payment *chain.Payment, p *api.SendParams) *api.Error {
 	if refusal := c.shed(payment); refusal != nil && !c.server.full.Payments.MayBeSettled(payment.ID) {
 		return refusal
@@ -41,6 +46,16 @@ func (c *call) offer(payment *chain.Payment, p *api.SendParams) *api.Error {
 	} else if more := payment.Signatures() / signaturesPerSend; more > 0 {
 		c.charge(more)
 	}
+	refusal, doubtful := c.judgeByState(payment, &q)
+	if doubtful {
+		c.judgeAgain(payment, q, refusal)
+		return nil
+	}
+	return refusal
+}
+
+// judge answers or submits a payment, or refuses it by the node's present state.
+func (c *call) judge(payment *chain.Payment, q *question) *api.Error {
 	// The look-up comes before any check: a purchase that has executed gets its receipt, whatever has changed since.
 	known, err := c.server.full.Payments.Payment(payment.ID, 0, false)
 	if errors.Is(err, replica.ErrOfParent) { // Unlike an id, a payment names its chain.
@@ -54,7 +69,7 @@ func (c *call) offer(payment *chain.Payment, p *api.SendParams) *api.Error {
 	}
 	if !settled {
 		if refusal := c.checkPayment(payment); refusal != nil {
-			return c.qualify(refusal)
+			return refusal
 		}
 	}
 	if payment.Act != nil {
@@ -65,24 +80,33 @@ func (c *call) offer(payment *chain.Payment, p *api.SendParams) *api.Error {
 		}
 	}
 	if settled || c.caller.probation.Applies() && !c.verifiesFirst(payment) {
-		if refusal := c.caller.verify(payment); refusal != nil {
+		if refusal := c.verifyOnce(payment); refusal != nil {
 			return refusal
 		}
 	}
 	switch {
 	case settled:
 		q.known = new(known)
-		return c.ask(q)
+		return c.ask(*q)
 	case err == nil && known.State == api.StateExpired:
 		refusal := api.Errorf(api.CodeExpired, "the purchase expired without executing, and never will")
 		refusal.Data.Scope = api.ScopePurchase
 		return refusal
 	}
-	s := &submission{call: c, payment: payment, lookUpErr: err, executed: known.Receipt}
+	s := &submission{call: c, payment: payment, proof: q.proof, lookUpErr: err, executed: known.Receipt}
 	if q.level != 0 {
-		s.wait = new(q)
+		s.wait = new(*q)
 	}
 	return s.start()
+}
+
+// verifyOnce checks the signature of the call's payment, unless that has been done.
+func (c *call) verifyOnce(payment *chain.Payment) (refusal *api.Error) {
+	if !c.verified {
+		refusal = c.caller.verify(payment)
+		c.verified = refusal == nil
+	}
+	return refusal
 }
 
 // chargeForSend is chargeFor, but a send that has expired pays as the question that it is, and only while its connection has time for one.
@@ -158,10 +182,7 @@ func (c *call) checkPayment(payment *chain.Payment) *api.Error {
 	if refusal := cmp.Or(c.refuseUnstatedSender(), c.server.refuseInRetiredVersion(payment)); refusal != nil {
 		return refusal
 	}
-	network := c.server.Replica.Network()
-	if refusal := checkInEpoch(network, payment); refusal != nil && !c.health.current() && needsLaterVersion(network, payment) {
-		return errNotCurrent(refusal)
-	} else if refusal != nil {
+	if refusal := checkInEpoch(c.server.Replica.Network(), payment); refusal != nil {
 		return refusal
 	}
 	if err := payment.CheckEvidence(); err != nil { // The lane checks it again with the signature, but cannot say what is wrong.
@@ -191,7 +212,7 @@ func (c *call) checkPayment(payment *chain.Payment) *api.Error {
 
 // qualify keeps a stale node from saying "never" where it may just have missed a receipt, a key, an issuer or a lane.
 func (c *call) qualify(refusal *api.Error) *api.Error {
-	if code := refusal.Code; !c.health.current() && (code == api.CodeExpired || code == api.CodeOverflow || code == api.CodeNoSuchLane || code == api.CodeActUnauthorized || code.Denial() != 0) {
+	if !c.health.current() && restsOnState(refusal) {
 		return errNotCurrent(refusal)
 	}
 	return refusal

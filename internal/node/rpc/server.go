@@ -53,7 +53,9 @@ type server struct {
 	detached limit.Semaphore
 	// upwardWaits has one in place of that for each wait that a parent holds, so that those cannot keep sends and questions out.
 	upwardWaits limit.Semaphore
-	running     tasks
+	// lagging has one for each send that waits for the node to catch up.
+	lagging limit.Semaphore
+	running tasks
 	// These are the node's side of a share.
 	largeRequests, spareRequests, blocks, proofs, paths, bodies limit.Semaphore
 	// verifying is held to read and verify an end or a handover. Anyone may send those, and must not get every core for it.
@@ -111,7 +113,7 @@ func newServer(ctx context.Context, c Config) *server {
 	s.proofs, s.paths, s.bodies = limit.PerProcessors(2), make(limit.Semaphore, mostPaths), make(limit.Semaphore, mostBodies)
 	s.crowds.waiting = map[crowdKey][]absentee{}
 	s.sends.Now, s.sends.Final = s.slot, func() chain.Slot { return s.Replica.Tip(chain.Final).Slot }
-	s.upwardWaits = make(limit.Semaphore, mostDetached)
+	s.upwardWaits, s.lagging = make(limit.Semaphore, mostDetached), make(limit.Semaphore, mostDetached)
 	s.floods = newFloodShare(c.Role)
 	s.sealWaits.arrived = make(chan struct{}, 1)
 	s.backlogs.Limit = int64(c.Limits.TotalBacklogBytes)

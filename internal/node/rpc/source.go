@@ -42,7 +42,7 @@ type source struct {
 	// These bound what it does at once. serving is for batches and large messages.
 	serving, largeRequests, spareRequest, blocks, proofs, paths, bodies limit.Semaphore
 	// These are its parts of the node's places for calls that have a goroutine.
-	detached, upwardWaits, ethereumCalls heldPermits
+	detached, upwardWaits, lagging, ethereumCalls heldPermits
 	// turns is for its connections, while they are a crowd.
 	turns *limit.Turns
 	// woken is for its waits on payment requests, which may all need another look at once.

@@ -14,8 +14,9 @@ const walletCalls = 64
 type submission struct {
 	*call
 	payment *chain.Payment
-	// wait is what the client wants to know after the acceptance, if anything.
-	wait *question
+	// wait is what the client wants to know after the acceptance, if anything. proof says that it wants any receipt proven.
+	wait  *question
+	proof bool
 	// executed is the purchase's provisional receipt, if it had one, and lookUpErr why that is unknown.
 	executed  *api.Receipt
 	lookUpErr error
@@ -32,7 +33,7 @@ func (s *submission) start() *api.Error {
 	s.submitted = s.asOfHead()
 	reply := transit.Reply(s.conclude)
 	if s.isForwarded() && s.caller.inFlight.Load() <= walletCalls {
-		reply = reply.Within(transit.WalletTimeout)
+		reply = reply.Within(transit.WalletTimeout - s.held)
 	}
 	s.server.submit(s.payment, reply)
 	return nil
@@ -66,6 +67,14 @@ func (s *submission) refused(refusal *api.Error) {
 	if !s.viewer.seesAll {
 		refusal = eth.WithoutBalance(refusal)
 	}
+	if refusal.Code == api.CodeExpired && !s.health.current() && s.held == 0 {
+		s.awaitReceipt(refusal)
+	} else {
+		s.relayRefusal(refusal)
+	}
+}
+
+func (s *submission) relayRefusal(refusal *api.Error) {
 	reworded := s.reword(refusal)
 	if refusal.Data.Scope == "" {
 		reworded = transit.Doubt(reworded)

@@ -2,6 +2,7 @@ package validator
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"kestrel/api"
@@ -24,6 +25,8 @@ type door struct {
 	admission.Door
 	*batcher[admission.Caller]
 	node *node
+	// lagging counts the payments that wait for the validator to catch up.
+	lagging atomic.Int64
 }
 
 func newDoor(n *node) *door {
@@ -53,12 +56,12 @@ func (d *door) verify(batch *chain.Batch, callers []admission.Caller) (deliver f
 
 // letIn takes each caller's payment, which may now have a hint, and whether that is signed.
 func (d *door) letIn(callers []admission.Caller, payments []*chain.Payment, verdicts []bool) {
-	signed := callers[:0]
+	signed, knownAt := callers[:0], d.node.currentView().KnownAt
 	for i, good := range verdicts {
 		if callers[i].Payment = payments[i]; !good {
 			d.Answer(callers[i], admission.Answer{Refusal: api.Refusef(api.CodeBadSignature, "the payer did not sign this payment")})
 		} else if refusal := d.node.refuseRestricted(payments[i]); refusal != nil {
-			d.Answer(callers[i], admission.Answer{Refusal: refusal})
+			d.answerOrHold(callers[i], admission.Answer{Refusal: refusal}, knownAt)
 		} else {
 			signed = append(signed, callers[i])
 		}
@@ -81,7 +84,7 @@ func (d *door) offer(signed []admission.Caller) {
 			return
 		}
 		d.node.core.Lane().Foresee(payments)
-		answered := signed[:0]
+		answered, knownAt := signed[:0], d.node.currentView().KnownAt
 		for _, c := range signed {
 			refusal, soon := d.node.refuseRemoval(c.Payment)
 			if refusal == nil {
@@ -102,7 +105,7 @@ func (d *door) offer(signed []admission.Caller) {
 		}
 		go func() { // encoding the answers is no work for the loop
 			for i, c := range answered {
-				d.Answer(c, answers[i])
+				d.answerOrHold(c, answers[i], knownAt)
 			}
 		}()
 	}

@@ -24,7 +24,7 @@ func (n *node) loop(stop <-chan struct{}, disk *disk) error {
 	defer timer.Stop()
 	var leaveBy <-chan time.Time
 	pace := newPace()
-	for !n.core.Left() || n.door.Inside() > 0 {
+	for !n.core.Left() || n.door.Inside() > 0 || n.door.lagging.Load() > 0 {
 		first := func() {}
 		select {
 		case first = <-n.events:

@@ -22,7 +22,7 @@ func (n *node) refuseRestricted(payment *chain.Payment) *api.Error {
 	case !byState:
 		return api.Refusef(api.CodeMalformed, "%v", broken)
 	case n.Health().Stale || err != nil && !errors.Is(err, replica.ErrOfParent):
-		return api.Refusef(api.CodeBehind, "this lane is behind the chain, so it cannot say whether this holds: %v", broken)
+		return errLaneBehind(broken)
 	}
 	return api.Refusef(api.Deny(denial).Code, "%v", broken)
 }

@@ -246,7 +246,7 @@ func (n *node) serve(stop context.Context) error {
 	group.Go(func() error {
 		return n.daemon.Serve(ctx, daemon.Role{
 			Name: api.RoleValidator, Node: n, Relay: n.relays, Backfill: n.backfill, Shed: n.shed, NextNonce: n.nextNonce, Voter: n.voter, Reports: n.sealing.signedReports,
-			Step:    n.busy.Elapsed,
+			Step: n.busy.Elapsed, Lag: n.lag,
 			Explain: func() []any { return []any{"round", n.currentView().Term.Round()} },
 		})
 	})

@@ -37,6 +37,8 @@ type Door struct {
 type Caller struct {
 	Payment *chain.Payment
 	Reply   func(api.Acceptance, *api.Error)
+	// DoubtedAt is for the driver: when it first held the payment for its own lag, or 0.
+	DoubtedAt time.Duration
 }
 
 // An Answer is what became of a payment that the limiter had room for.

@@ -25,7 +25,7 @@ func TestOnlyPaymentsThatTakeAPlaceUseUpTheLanesRoom(t *testing.T) {
 		now = 2 * time.Second
 		const sent = 1000
 		for range sent { // all at one instant, so that no room is added meanwhile
-			d.Enter(Caller{new(chain.Payment), func(api.Acceptance, *api.Error) {}}, time.Hour, 0)
+			d.Enter(Caller{Payment: new(chain.Payment), Reply: func(api.Acceptance, *api.Error) {}}, time.Hour, 0)
 		}
 		if closed := passed < sent; closed != a.Placed {
 			t.Errorf("%d of %d %s payments passed the limiter", passed, sent, name)
@@ -42,7 +42,7 @@ func TestRoomThatAPaymentGivesBackGoesToTheNextAtOnce(t *testing.T) {
 		d.Check = func(c Caller) bool { checked = append(checked, c); return true }
 		d.Observe(time.Hour, func(*Limiter) health.Load { return health.Load{} })
 		for range sent {
-			d.Enter(Caller{new(chain.Payment), func(api.Acceptance, *api.Error) {}}, time.Hour, 0)
+			d.Enter(Caller{Payment: new(chain.Payment), Reply: func(api.Acceptance, *api.Error) {}}, time.Hour, 0)
 		}
 		for i := range sent {
 			if i < len(checked) {
@@ -62,7 +62,7 @@ func TestAPaymentWhoseLaneClosesForAMomentDuringItsCheckIsHeld(t *testing.T) {
 	calm := func(*Limiter) health.Load { return health.Load{} }
 	d.Observe(time.Hour, calm)
 	var replies []*api.Error
-	d.Enter(Caller{new(chain.Payment), func(_ api.Acceptance, refusal *api.Error) { replies = append(replies, refusal) }}, time.Hour, 0)
+	d.Enter(Caller{Payment: new(chain.Payment), Reply: func(_ api.Acceptance, refusal *api.Error) { replies = append(replies, refusal) }}, time.Hour, 0)
 	now += observeInterval
 	for _, resume := range d.Observe(time.Hour, calm) {
 		resume()
@@ -94,7 +94,7 @@ func TestSheddingGivesTheSameAnswersSooner(t *testing.T) {
 					continue
 				}
 			}
-			d.Enter(Caller{payment, reply}, time.Hour, 0)
+			d.Enter(Caller{Payment: payment, Reply: reply}, time.Hour, 0)
 		}
 		return answers, shed
 	}

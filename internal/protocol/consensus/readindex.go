@@ -7,6 +7,7 @@ import (
 
 	"kestrel/chain"
 	"kestrel/internal/protocol/chainlog"
+	"kestrel/internal/protocol/env"
 	"kestrel/internal/protocol/raftlog"
 )
 
@@ -20,7 +21,8 @@ const claimsKept = 32
 type readIndex struct {
 	peers [chain.MaxValidators]peerClaims
 	// levelAt is that moment on the steady clock, as of the last update.
-	levelAt time.Duration
+	// It goes by when their statuses arrived. knownAt goes by when those can first have been sent, so no queue or pause can make it too late.
+	levelAt, knownAt time.Duration
 	// aheadAt is a moment by which a majority of peers had a lock beyond ours that was not yet overdue, or 0.
 	aheadAt time.Duration
 }
@@ -28,8 +30,8 @@ type readIndex struct {
 type peerClaims struct {
 	// waiting are those that we have yet to catch up with, the oldest first.
 	waiting []claim
-	// metAt is when we heard the latest that we have caught up with, or 0.
-	metAt time.Duration
+	// met is the latest that we have caught up with, if any.
+	met claim
 	// locked is its latest lock, which we first heard of at lockedAt. It was then in this epoch.
 	locked   uint64
 	lockedAt time.Duration
@@ -38,13 +40,13 @@ type peerClaims struct {
 
 // A claim is how far a peer had got when we heard from it.
 type claim struct {
-	last    raftlog.Place
-	locked  uint64
-	heardAt time.Duration
+	last               raftlog.Place
+	locked             uint64
+	heardAt, sentAfter time.Duration
 }
 
 // hear takes a live peer's status. One that has not rejoined may have forgotten what it had.
-func (r *readIndex) hear(from chain.Validator, s *status, arrived time.Duration) {
+func (r *readIndex) hear(from chain.Validator, s *status, arrived, sentAfter time.Duration) {
 	if s.state.Trust != chainlog.DiskRejoined {
 		return
 	}
@@ -57,29 +59,31 @@ func (r *readIndex) hear(from chain.Validator, s *status, arrived time.Duration)
 	} else if n == claimsKept {
 		p.waiting = slices.Delete(p.waiting, 0, 1)
 	}
-	p.waiting = append(p.waiting, claim{s.state.Last, s.locked, arrived})
+	p.waiting = append(p.waiting, claim{s.state.Last, s.locked, arrived, sentAfter})
 }
 
 // update compares the claims with our own log.
 func (r *readIndex) update(log *chainlog.Log) {
 	last, locked := log.Raft.Last(), log.Locked().Seq
-	times := make([]time.Duration, 0, chain.MaxValidators)
+	heard, sent := make([]time.Duration, 0, chain.MaxValidators), make([]time.Duration, 0, chain.MaxValidators)
 	for v := range chain.Validator(log.Network.Size()) {
 		p := &r.peers[v]
 		for i, c := range slices.Backward(p.waiting) {
 			if c.last.Compare(last) <= 0 && c.locked <= locked {
-				p.metAt, p.waiting = c.heardAt, slices.Delete(p.waiting, 0, i+1)
+				p.met, p.waiting = c, slices.Delete(p.waiting, 0, i+1)
 				break
 			}
 		}
 		if v == log.Self {
-			times = append(times, log.Now)
+			heard, sent = append(heard, log.Now), append(sent, log.Now)
 		} else if log.Network.Has(v) {
-			times = append(times, p.metAt)
+			heard, sent = append(heard, p.met.heardAt), append(sent, p.met.sentAfter)
 		}
 	}
-	slices.Sort(times)
-	r.levelAt, r.aheadAt = times[len(times)-log.Network.Quorum()], r.dateOthersLocks(log)
+	slices.Sort(heard)
+	slices.Sort(sent)
+	majority := len(heard) - log.Network.Quorum()
+	r.levelAt, r.knownAt, r.aheadAt = heard[majority], sent[majority], r.dateOthersLocks(log)
 }
 
 // dateOthersLocks finds aheadAt. Each partial block is due at least a beat after its parent, so their seqs date the locks that we lack.
@@ -112,5 +116,5 @@ func (r *readIndex) chainDate(log *chainlog.Log) time.Duration {
 
 // trails reports whether it is further ahead than a failover or a lost message explains.
 func (r *readIndex) trails(log *chainlog.Log) bool {
-	return r.chainDate(log)-r.lockDate(log) >= freshFor
+	return r.chainDate(log)-r.lockDate(log) >= env.FreshFor
 }

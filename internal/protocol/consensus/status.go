@@ -170,7 +170,7 @@ func (c *Core) onStatus(from chain.Validator, s *status, arrived time.Duration) 
 	}
 	c.heard[from] = *s
 	if c.health.Peers[from].Live {
-		c.readIndex.hear(from, s, arrived)
+		c.readIndex.hear(from, s, arrived, c.health.Peers[from].SentAfter())
 	}
 	offer := s.locked
 	if c.log.Locked().Seq == 0 && !c.election.Rejoined() && !s.mayFillEmptyDisk(c.Network) {

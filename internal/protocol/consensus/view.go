@@ -13,10 +13,6 @@ import (
 	"kestrel/internal/protocol/signstate"
 )
 
-// freshFor is how long after a partial block was due it still counts as current. A lock does for longer:
-// after an outage new partial blocks come before any lock, and we may have missed the last one before it.
-const freshFor = 450 * time.Millisecond
-
 // finalFreshFor is how long after its slot a final block counts as current. A payment
 // accepted as that slot began is owed its verdict, by the next block, just afterwards.
 const finalFreshFor = 950 * time.Millisecond
@@ -53,6 +49,8 @@ type View struct {
 	ClockRunning, ClockTried bool
 	// FreshUntil is when the shown chain becomes stale, unless it grows.
 	FreshUntil time.Duration
+	// KnownAt is a moment such that the validator provably has all that any node had locked by then, or 0.
+	KnownAt time.Duration
 	// AcceptUntil is when the lane starts refusing, unless the chain grows.
 	AcceptUntil time.Duration
 	// Hurry says that the core is waiting for signature checks, or is about to propose.
@@ -106,7 +104,7 @@ func (c *Core) View() View {
 	view.DiskLost, view.NewKey = c.log.Trust.Lost(), c.election.NewKey()
 	view.Progress = signstate.Progress{Binds: c.log.Anchored || c.log.Durable().Trust == chainlog.DiskRejoined, Lost: view.DiskLost}
 	if view.Voting {
-		view.Progress.Locked = c.log.SyncedLock()
+		view.Progress.Locked, view.KnownAt = c.log.SyncedLock(), c.readIndex.knownAt
 	}
 	view.RenewsMarker = c.election.Rejoined()
 	fallsBehind := c.readIndex.aheadAt != 0 && c.health.ExecutesSlowly() // Near the chain's capacity all execute slowly.
@@ -127,7 +125,7 @@ func (c *Core) View() View {
 	if view.Voting && !c.health.Flow.BacksOff() && c.election.HasMajorityUpTo(view.Term.Round()+1) {
 		tips := c.Replica.Tips()
 		shown, final := c.Clock.SteadyAt(tips.Shown.Due()), c.Clock.SteadyAt((tips.Final.Slot + 1).Start())
-		view.FreshUntil = min(shown+freshFor, c.readIndex.lockDate(c.log)+chainlog.LockFreshFor, final+finalFreshFor)
+		view.FreshUntil = min(shown+env.FreshFor, c.readIndex.lockDate(c.log)+chainlog.LockFreshFor, final+finalFreshFor)
 	}
 	return view
 }

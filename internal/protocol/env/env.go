@@ -15,6 +15,9 @@ import (
 const (
 	// MaxUnlocked is how many partial blocks a proposer streams beyond the last certificate.
 	MaxUnlocked = 8
+	// FreshFor is how long after a partial block was due it still counts as current. A lock does for longer:
+	// after an outage new partial blocks come before any lock, and we may have missed the last one before it.
+	FreshFor = 450 * time.Millisecond
 	// Never is a time to wake at that does not come.
 	Never = time.Duration(math.MaxInt64)
 )
