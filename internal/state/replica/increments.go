@@ -20,6 +20,8 @@ import (
 const (
 	// An increment lists every piece, so a large ledger waits for one payment for so many accounts.
 	accountsPerIncrementedPayment = 512
+	// A node that is catching up waits for catchingUpSpacing times as many. It has blocks waiting to be merged, and an increment holds that up.
+	catchingUpSpacing = 20
 	// While maxWaiting have yet to be saved, the changes pile up for the next.
 	maxWaiting = 3
 	// bytesPerRest is how much of one is written at a time.
@@ -48,8 +50,7 @@ type Increment struct {
 	saving *atomic.Bool
 }
 
-// incrementDue lets a node that is catching up merge instead: it has blocks waiting, and computes no roots.
-// One is due beside a checkpoint too, so that those after it have something to follow while that is being saved.
+// incrementDue reports true beside a checkpoint too, so that those after it have something to follow while that is being saved.
 func (r *Writer) incrementDue() bool {
 	n, b := &r.increments, &r.backlog
 	switch {
@@ -59,7 +60,16 @@ func (r *Writer) incrementDue() bool {
 		return len(n.waiting) <= maxWaiting
 	}
 	enough := max(r.options.IncrementEvery, r.ledger.Len()/accountsPerIncrementedPayment)
-	return r.Snapshots.payments-n.payments >= enough && len(n.waiting) < maxWaiting && (b.state != nil || len(b.unmerged) == 0)
+	if b.state == nil && len(b.unmerged) > 0 {
+		enough *= catchingUpSpacing
+	}
+	return r.Snapshots.payments-n.payments >= enough && len(n.waiting) < maxWaiting
+}
+
+// needsFirstCheckpoint reports whether increments have nothing to follow yet. A large ledger does not wait for its first payments, since a new node has time to spare.
+func (r *Writer) needsFirstCheckpoint() bool {
+	every := r.options.IncrementEvery
+	return every > 0 && r.increments.marked == 0 && max(r.Snapshots.payments, r.ledger.Len()) >= every
 }
 
 func (r *Writer) captureIncrement() *Chore {

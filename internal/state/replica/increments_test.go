@@ -264,3 +264,47 @@ func TestIncrementsMayBeDeletedWhileOneIsBeingWritten(t *testing.T) {
 		t.Errorf("the write gave %v, and the store has %v", err, v.Store.Err())
 	}
 }
+
+func TestANewNodeDoesNotWaitForItsPhaseToBoundItsReplay(t *testing.T) {
+	for _, lazyRoots := range []bool{false, true} {
+		n := newBusyNode(t)
+		n.Options.LazyRoots, n.Options.CheckpointPhase = lazyRoots, 19
+		n.Restart()
+		n.grow(15)
+		if replayed := n.restart(); replayed > 2 {
+			t.Errorf("with lazy roots %v it has replayed %d payments", lazyRoots, replayed)
+		}
+	}
+}
+
+func TestANodeThatIsCatchingUpBoundsItsReplay(t *testing.T) {
+	n := newBusyNode(t)
+	n.Options.LazyRoots, n.Options.CheckpointEvery = true, 1000
+	n.Restart()
+	n.grow(4)
+	grow(n.network, n.leader, 150)
+	for seq := n.Head().Header.Seq + 1; seq <= n.leader.Head().Header.Seq; seq++ {
+		frame, err := n.leader.Frame(seq)
+		if err != nil {
+			t.Fatal(err)
+		}
+		executed, err := n.Verify(n.Head(), frame)
+		if err != nil {
+			t.Fatal(err)
+		}
+		n.Adopt(executed)
+		if n.Show(seq); n.leader.Certificate(seq) != nil {
+			n.Lock(n.leader.Certificate(seq))
+		}
+		n.MergeOld() // A block always waits to be merged.
+		n.Store.Commit()
+		if increment := n.Increment(); increment != nil {
+			if err := increment.SaveSlowly(func() bool { return true }); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	if replayed := n.restart(); replayed > 45 || n.Snapshots.UnusableIncrements() != nil {
+		t.Errorf("it has replayed %d payments: %v", replayed, n.Snapshots.UnusableIncrements())
+	}
+}

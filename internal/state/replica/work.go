@@ -110,7 +110,7 @@ func (r *Writer) finishMerge(indexRows map[chain.Expiry][]byte, nodes []prints.N
 	b := &r.backlog
 	b.base, b.unmerged, b.state = b.unmerged[0].Header, b.unmerged[1:], nil
 	maps.DeleteFunc(b.roots, func(block uint64, _ chain.Hash) bool { return block < r.Locked().Header.StateBlock })
-	b.capture = r.checkpointDue(b.base.Block)
+	b.capture = r.checkpointDue(b.base.Block) || r.needsFirstCheckpoint()
 	replayed := b.base.Seq <= r.indexed
 	if !replayed {
 		r.indexed = b.base.Seq
