@@ -149,7 +149,7 @@ func NewFollower(config FollowerConfig) *Follower {
 	})
 	f.chores.Hurry(true) // It hashes only for a client or a checkpoint.
 	f.server = newServer(ServerConfig{
-		Genesis: config.Genesis, Replica: config.Replica.Reader, Submit: f.Submit, Allowed: config.Allowed, Trusted: config.Trusted,
+		Genesis: config.Genesis, Replica: config.Replica.Reader, Submit: f.passUp, Allowed: config.Allowed, Trusted: config.Trusted,
 		Net: config.Net, Log: config.Log, Metrics: config.Metrics,
 	}, tree.ReaderCapacity, readerCatchUp)
 	f.server.askUpstream = f.askUpstream
@@ -187,8 +187,17 @@ func (f *Follower) Lag() time.Duration {
 // KeepsUp reports whether the node is current, or would be but for its distance.
 func (f *Follower) KeepsUp() bool { return f.server.outlook.Load().KeepsUp(f.server.now()) }
 
-// Submit is as in rpc.Node. It passes the payment up the tree.
+// Submit is as in rpc.Node. It passes the payment up the tree, unless the node could not give its verdict in time.
 func (f *Follower) Submit(payment *chain.Payment, reply func(api.Acceptance, *api.Error)) {
+	if f.server.outlook.Load().FarBehind(f.server.now()) {
+		reply(api.Acceptance{}, api.Refusef(api.CodeBehind, "this read node is too far behind the chain to tell a payment's fate in time"))
+		return
+	}
+	f.passUp(payment, reply)
+}
+
+// passUp also takes the followers' payments, whose verdicts may come by another parent.
+func (f *Follower) passUp(payment *chain.Payment, reply func(api.Acceptance, *api.Error)) {
 	switch upstream := f.upstream.Load(); {
 	case upstream == nil:
 		reply(api.Acceptance{}, errNoUpstream())

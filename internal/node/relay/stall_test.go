@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"context"
 	"net"
 	"sync/atomic"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/internal/lab/memnet"
+	"kestrel/internal/lab/rpctest"
 	"kestrel/internal/node/transit"
 	"kestrel/internal/state/replica"
 )
@@ -98,5 +100,37 @@ func TestAReadNodeThatIsStuckAnswersItsSendsAndGivesUpItsPlace(t *testing.T) {
 		}
 		close(freed)
 		r.awaitCurrent(reader)
+	})
+}
+
+func TestAReadNodeThatHasFallenFarBehindInShortStepsTakesNoSends(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		r := newRig(t, replica.Options{})
+		v := r.validator()
+		v.lane.Store(new(rpctest.Interceptor(rpctest.Lose)))
+		reader := r.reader(v.url)
+		r.awaitCurrent(reader)
+		send := func() *api.Error {
+			payment, answers := r.network.Purchase(0, 1, 1).Sign(r.network.Network.ID, 0, 1, r.network.AccountKeys[0]), make(chan *api.Error, 1)
+			reader.Submit(&payment, func(_ api.Acceptance, err *api.Error) { answers <- err })
+			return <-answers
+		}
+		busy, relieve := context.WithCancel(t.Context())
+		defer relieve()
+		go func() {
+			for busy.Err() == nil {
+				reader.AsWriter(busy, func() { time.Sleep(refuseAfter / 2) })
+			}
+		}()
+		r.await("it be three seconds behind", true, func() bool { return r.source.Tips().Shown.Seq > reader.node.Tips().Shown.Seq+30 })
+		if refusal := send(); refusal == nil || refusal.Code != api.CodeBehind || !refusal.Refused() {
+			t.Errorf("far behind, it answers %v", refusal)
+		}
+		relieve()
+		r.awaitCurrent(reader)
+		time.Sleep(3 * time.Second) // The chain stands still.
+		if refusal := send(); refusal != nil {
+			t.Errorf("in a halt, it answers %v", refusal)
+		}
 	})
 }

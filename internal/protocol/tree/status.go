@@ -43,6 +43,9 @@ const staleUnlocked = 800 * time.Millisecond
 // And from staleUnfinal after the slot of its final block, when a verdict is about to be overdue.
 const staleUnfinal = 850 * time.Millisecond
 
+// farBehindAfter is all the time that a verdict has to spare, if its payment gets into the very next partial block and that closes its block.
+const farBehindAfter = time.Second
+
 // An ID names a running node. It is drawn at random at each start.
 type ID uint64
 
@@ -139,6 +142,12 @@ func (v *View) Stale(now time.Duration) (reason string) {
 		return "no recent final block"
 	}
 	return ""
+}
+
+// FarBehind reports whether the node has long lacked a partial block that it knows of. The verdict on a payment that it passed on would then be late.
+// A node that merely hears of no progress is not far behind: the chain may stand still, and the lanes know whether that will last.
+func (v *View) FarBehind(now time.Duration) bool {
+	return v.behind != never && now-max(v.behind, v.vouched) > farBehindAfter
 }
 
 // KeepsUp reports whether the node is current, or would be but for its distance. Word from afar
