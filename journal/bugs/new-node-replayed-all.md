@@ -1,6 +1,6 @@
 # A node that was new, or catching up, replayed half a minute at its start
 
-> Area: speed.
+> Area: load.
 
 **Found by** power cuts on 60 hosts, 35 s into a load of 100,000 payments a second.
 
