@@ -11,36 +11,39 @@ type View interface {
 	Record(RecordKey) (Record, bool)
 }
 
-// CheckAuthority returns why the key that signed a payment has no authority for it in a second and a version, or zero.
-func CheckAuthority(state View, r *Receipt, now Expiry, version Protocol) Denial {
-	_, denial := keys{state, now, version}.permit(r)
+// CheckAuthority returns why the key that signed a payment has no authority for it in a second of a committee's epoch, or zero.
+func CheckAuthority(state View, r *Receipt, now Expiry, epoch *Committee) Denial {
+	_, denial := keys{state, now, epoch}.permit(r)
 	return denial
 }
 
 // UseAuthority is CheckAuthority for a payment that is about to execute. It also stages the
 // charge to the key's budget, and reports whether [MaxReservesByLimitedKey] binds the payment.
 func UseAuthority(l Ledger, r *Receipt) (limited bool, _ Denial) {
-	key, denial := keysOf(l).permit(r)
+	state := keysOf(l)
+	key, denial := state.permit(r)
 	if denial == 0 && key.Budget != 0 {
 		l.Put(key.record(r.Payer, l.Buffer()))
 	}
-	return key.Budget != 0, denial
+	return key.Budget != 0 || !key.sendsMoney() && r.Act == nil && state.rules().BoundsReservesByRight, denial
 }
 
-// MaxReservesByLimitedKey is how high a key with a budget can raise its account's [Standing.Reserves], and any key those of another account.
+// MaxReservesByLimitedKey is how high a key with a budget, or without the right to send money, can raise its account's [Standing.Reserves], and any key those of another account.
 // Without a bound it could tie up the whole balance, with the records of tiny holds, captures or payouts.
 const MaxReservesByLimitedKey = 2
 
 // keys reads keyrings and keys as they are in one second.
 type keys struct {
 	View
-	now     Expiry
-	version Protocol
+	now   Expiry
+	epoch *Committee
 }
+
+func (s keys) rules() Rules { return s.epoch.Version().Rules() }
 
 func keysOf(l Ledger) keys {
 	at := l.Place()
-	return keys{l, at.Slot.Second(), at.Committee.Version()}
+	return keys{l, at.Slot.Second(), at.Committee}
 }
 
 func (s keys) storedRing(account Address) Keyring {
@@ -108,7 +111,7 @@ func (s keys) permit(r *Receipt) (AccountKey, Denial) {
 		return key, KeyUnknown
 	case key.HasExpired(s.now):
 		return key, KeyExpired
-	case stopped && (kind.Right != MayManage || !key.IsOwner()):
+	case stopped && (kind.Right != MayManage || !key.IsOwner() || !r.IsKeyChange() && s.rules().StopsHomeChanges):
 		return key, AccountStopped
 	case s.rightsOf(&key.Grant)&cmp.Or(kind.Right, MayPay) == 0 && !r.revokesItsSigner():
 		return key, KeyLacksRight
@@ -116,7 +119,7 @@ func (s keys) permit(r *Receipt) (AccountKey, Denial) {
 		return key, s.permitChange(r, &key.Grant)
 	case kind.Right == MayCapture && key.Rights&MayPay == 0 && len(partsBeyondHold(s.View, r)) > 0:
 		return key, KeyLacksRight
-	case r.isUnproven() && key.Rights&(MayPay|MayPayOut) == 0: // Any other key could send the same money without the label.
+	case !key.sendsMoney() && r.isUnproven(s.epoch): // Any other key could send the same money without the label.
 		return key, KeyLacksRight
 	case !key.limitsMoney():
 		return key, 0
@@ -126,9 +129,12 @@ func (s keys) permit(r *Receipt) (AccountKey, Denial) {
 	return key, denial
 }
 
+// sendsMoney reports whether the grant has a right to give the account's money away at will.
+func (g *Grant) sendsMoney() bool { return g.Rights&(MayPay|MayPayOut) != 0 }
+
 // rightsOf returns those of a grant's rights that its key can use, or give to others.
 func (s keys) rightsOf(g *Grant) Rights {
-	if g.refundsWithoutBound() && s.version.Rules().BoundsRefundKeys {
+	if g.refundsWithoutBound() && s.rules().BoundsRefundKeys {
 		return g.Rights &^ MayRefund
 	}
 	return g.Rights

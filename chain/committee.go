@@ -34,6 +34,8 @@ type Committee struct {
 	Proof *EpochProof
 	// GuardedFrom is the slot after the last that lacked [Rules.RequestsPaidOnce] in an earlier epoch, or zero.
 	GuardedFrom Slot
+	// CountedFrom is the slot after the last that lacked [Rules.CapsRefunds] in an earlier epoch or an ended chain, or zero.
+	CountedFrom Slot
 
 	members int
 	// inherited is the chain's [Genesis.InheritedSlot].

@@ -514,6 +514,9 @@ func (n *Network) with(p *EpochProof) (*Network, error) {
 	if !before.Protocol.Rules().RequestsPaidOnce {
 		c.GuardedFrom = c.Base.Slot + 1
 	}
+	if c.CountedFrom = before.CountedFrom; !before.Protocol.Rules().CapsRefunds {
+		c.CountedFrom = max(c.CountedFrom, c.Base.Slot+1)
+	}
 	c.prepare()
 	return n.endingWith(append(slices.Clip(before.committees), c)), nil
 }

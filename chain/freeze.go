@@ -124,7 +124,7 @@ type Seize struct {
 
 // Describe implements Change.
 func (c *Seize) Describe(currency string) string {
-	var refund string
+	refund := " It names no payment, so it counts as no refund: all that the payee has paid the account can still be refunded."
 	if c.Refund != nil {
 		refund = fmt.Sprintf(" It counts as a refund of the payment %v.", c.Refund.Payment)
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 )
 
@@ -123,4 +124,12 @@ func FuzzFreezes(f *testing.F) {
 			t.Error("an act has a second encoding")
 		}
 	})
+}
+
+func TestASeizureTellsItsSignersWhetherItCountsAsARefund(t *testing.T) {
+	for want, seized := range map[string]*SeizedPayment{"names no payment": nil, "counts as a refund": {}} {
+		if got := (&Seize{Amount: 1, Refund: seized}).Describe("EUR"); !strings.Contains(got, want) {
+			t.Errorf("%q does not say that it %s", got, want)
+		}
+	}
 }

@@ -46,7 +46,7 @@ func (s keys) keepOnly(ring *Keyring, change *KeyChange, signer Address) {
 		}
 	}
 	if ring.Guardian != change.Guardian {
-		ring.setGuardian(Guardian{}, s.now, s.version.Rules())
+		ring.setGuardian(Guardian{}, s.now, s.rules())
 		return
 	}
 	ring.cancelNextGuardian()

@@ -22,7 +22,12 @@ var holdKind = Kind{
 	},
 	Allowed: func(r Rules) bool { return r.Holds },
 	Check:   checkHold,
-	CheckIn: checkSaleIn,
+	CheckIn: func(p *Purchase, rules Rules) error {
+		if rules.FencedHoldsOutlast && p.endsTooSoon() {
+			return ErrHoldEndsTooSoon
+		}
+		return checkSaleIn(p, rules)
+	},
 	Execute: executeHold,
 	Reads:   func(keys []RecordKey, r *Receipt) []RecordKey { return appendHoldReads(keys, r.ID, r.Payer) },
 	Spending: func(_ View, r *Receipt) []Part {
@@ -57,6 +62,17 @@ func checkHold(p *Purchase) error {
 	default:
 		return cmp.Or(CheckPayee(p.Payee, terms.held), terms.parts.check(p.Payee), checkAttempt(p, &terms))
 	}
+}
+
+// ErrHoldEndsTooSoon is for a hold that could be declined for its deadline, which puts up no fence.
+var ErrHoldEndsTooSoon = errors.New("a hold that names a fence must outlast its purchase")
+
+func (p *Purchase) endsTooSoon() bool {
+	if !p.IsHold() {
+		return false
+	}
+	terms := p.saleTerms()
+	return terms.fence != 0 && terms.holdUntil <= p.Expiry
 }
 
 func executeHold(l Ledger, r *Receipt) (Outcome, Reason) {

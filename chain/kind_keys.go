@@ -69,7 +69,7 @@ func (s keys) permitChange(r *Receipt, signer *Grant) Denial {
 		return NotGuardian
 	case change.NeedsVersion() && change.Version != ring.Version:
 		return KeysChanged
-	case change.RemovesGuardian() && s.version.Rules().RemovalNamesGuardian && !slices.Contains([]uint64{ring.Version, ring.GuardiansTag()}, change.Version):
+	case change.RemovesGuardian() && s.rules().RemovalNamesGuardian && !slices.Contains([]uint64{ring.Version, ring.GuardiansTag()}, change.Version):
 		return KeysChanged
 	case action == AuthorizeKey && len(s.sponsorsThrough(&ring, r.SignedBy())) > maxSponsors:
 		return TooManyKeys
@@ -119,7 +119,7 @@ func (s keys) makeRoom(ring *Keyring) bool {
 func executeKeyChange(l Ledger, r *Receipt) (Outcome, Reason) {
 	state, change := keysOf(l), r.KeyChange()
 	stored := state.storedRing(r.Payee)
-	ring, rules := stored.At(state.now), state.version.Rules()
+	ring, rules := stored.At(state.now), state.rules()
 	if rules.RevokesDescendants && (change.Action == AuthorizeKey || change.Action == SetGuardian && !change.RemovesGuardian()) {
 		l.Put(state.newOrigin(&ring, &change, r.SignedBy()))
 	}

@@ -77,10 +77,17 @@ func (p *Purchase) RefundSwap() (RefundSwap, bool) {
 // OfRefund reports whether the details are those of a refund, the only ones that go with [Purchase.Refunds].
 func (t Details) OfRefund() bool { return t.code() == refundCode }
 
-// isUnproven reports whether the purchase is a refund that does not show that its payment was paid.
-func (p *Purchase) isUnproven() bool {
+// isUnproven reports whether the purchase is a refund that does not show that its payment was paid, and that the tally has all earlier refunds of that.
+func (p *Purchase) isUnproven(epoch *Committee) bool {
 	swap, ok := p.RefundSwap()
-	return ok && swap.Peak == Hash{}
+	return ok && (swap.Peak == Hash{} || epoch.Version().Rules().DistrustsUncountedSales && epoch.mayNotHaveCounted(p.Refunds))
+}
+
+// mayNotHaveCounted reports whether a payment could be from before [Committee.CountedFrom].
+// Read nodes execute without the evidence, so this goes by the id, and that of an Ethereum transfer has no date.
+func (c *Committee) mayNotHaveCounted(payment ID) bool {
+	expiry := payment.Expiry()
+	return c.CountedFrom != 0 && (expiry == Never || expiry.FirstSlot() < c.CountedFrom)
 }
 
 // WithRefundFence has what [RefundEvidence.Refund] returns name the fence that stands for its payment.

@@ -96,7 +96,7 @@ func NewNetwork(g Genesis) (*Network, error) {
 	if g.BeginsIn != 0 && !g.HasFile(g.FileHash) {
 		return nil, errors.New("the genesis's accounts_hash does not cover its protocol and file_hash")
 	}
-	first := &Committee{Protocol: max(g.BeginsIn, FirstProtocol), inherited: g.InheritedSlot()}
+	first := &Committee{Protocol: max(g.BeginsIn, FirstProtocol), CountedFrom: g.countedFrom(), inherited: g.InheritedSlot()}
 	first.OldestClient = cmp.Or(g.ServesFrom, first.Protocol)
 	if err := cmp.Or(checkVersions(first.Protocol, g.ServesFrom), first.ServesThisCode()); err != nil {
 		return nil, err

@@ -30,6 +30,15 @@ func checkVersions(version, oldestClient Protocol) error {
 	return nil
 }
 
+// EarlierClients returns the oldest client that a genesis or a switch to the version must name in order to serve all that it can.
+// That is 0 if the version serves no earlier one, or if this code does not know it.
+func (p Protocol) EarlierClients() Protocol {
+	if oldest := p.Rules().OldestClient; oldest < p && p <= LatestProtocol {
+		return oldest
+	}
+	return 0
+}
+
 // oldestClientAfter returns the [Committee.OldestClient] of the epoch. A switch that names none shuts out every earlier client.
 func (e *NewEpoch) oldestClientAfter(previous *Committee) Protocol {
 	if e.Protocol == previous.Protocol {

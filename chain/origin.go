@@ -140,6 +140,6 @@ func (s keys) revokeDescendants(ring *Keyring, revoked, signer Address) {
 		ring.remove(key)
 	}
 	if guardian && ring.NextGuardianDue == 0 {
-		ring.setGuardian(Guardian{}, s.now, s.version.Rules())
+		ring.setGuardian(Guardian{}, s.now, s.rules())
 	}
 }

@@ -208,7 +208,7 @@ func TestARefundMayNameAFenceButASeizureMayNot(t *testing.T) {
 		if err := s.signed(fenced, e).CheckEvidence(); err != nil || fenced.Fence() != 7 || key != RefundFenceKey(s.sale.ID, s.sale.Payee) {
 			t.Errorf("it names the fence %d under %x: %v", fenced.Fence(), key.Bytes(), err)
 		}
-		if fenced.isUnproven() != (e.Paid == nil) {
+		if fenced.isUnproven(nil) != (e.Paid == nil) {
 			t.Error("a fence changes whether it counts as proven")
 		}
 	}

@@ -1,11 +1,8 @@
 package chain
 
-import (
-	"errors"
-	"fmt"
-)
+import "fmt"
 
-// The restrictions close holes in the rules of version 5. No version has them yet, so they are no part of
+// The restrictions stand in for rules of version 6 on a chain that has yet to switch. They are no part of
 // execution: an honest lane refuses what breaks one, and a block that holds it is valid. See journal/version-6.md.
 
 // A StorageView is a [View] that also knows what records cost.
@@ -15,9 +12,6 @@ type StorageView interface {
 	// FreeBytes is as the function [FreeBytes]. It is not bounded if the chain asks for no reserve.
 	FreeBytes() (free uint64, bounded bool)
 }
-
-// ErrHoldEndsTooSoon is for a hold that could be declined for its deadline, which puts up no fence.
-var ErrHoldEndsTooSoon = errors.New("a hold that names a fence must outlast its purchase")
 
 var (
 	errFrozenStores = fmt.Errorf("%w: the account is frozen, and more records could put its money beyond a seizure", KeyLacksRight)
@@ -31,11 +25,11 @@ func (p *Purchase) MayBeRestricted() bool {
 
 // CheckRestrictions returns why a payment must stay out of the chain although it could execute, or nil. That is [ErrHoldEndsTooSoon], or wraps a [Denial].
 // It says nothing about an account to a key that has no authority for the payment.
-func CheckRestrictions(state StorageView, r *Receipt, now Expiry, version Protocol) error {
+func CheckRestrictions(state StorageView, r *Receipt, now Expiry, epoch *Committee) error {
 	if r.endsTooSoon() {
 		return ErrHoldEndsTooSoon
 	}
-	s := keys{state, now, version}
+	s := keys{state, now, epoch}
 	if _, denial := s.permit(r); denial != 0 || r.Act != nil {
 		return nil
 	}
@@ -45,20 +39,12 @@ func CheckRestrictions(state StorageView, r *Receipt, now Expiry, version Protoc
 		return AccountStopped
 	case !r.storesWithoutPaying() || !nearsReserves(state, r.Payer) || s.addsSecondOwner(r):
 		return nil
-	case state.Flags(r.Payer)&FrozenPaying != 0:
+	case state.Flags(r.Payer)&FrozenPaying != 0 && !s.rules().SeizesReserves:
 		return errFrozenStores
-	case key.Budget == 0 && key.Rights&(MayPay|MayPayOut) == 0: // The ledger bounds a key with a budget, and any other could spend the money.
+	case key.Budget == 0 && !key.sendsMoney() && !s.rules().BoundsReservesByRight: // The ledger bounds a key with a budget, and any other could spend the money.
 		return errKeyStores
 	}
 	return nil
-}
-
-func (p *Purchase) endsTooSoon() bool {
-	if !p.IsHold() {
-		return false
-	}
-	terms := p.saleTerms()
-	return terms.fence != 0 && terms.holdUntil <= p.Expiry
 }
 
 // storesWithoutPaying reports whether purchases like this one add ever more to their payer's records, and move no money. Neither a freeze nor a key's limits stop those.

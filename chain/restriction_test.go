@@ -142,7 +142,7 @@ func TestTheRestrictionsOnEveryKindOfPayment(t *testing.T) {
 			if c.account.signer != nil {
 				r.Signer = restrictedSigner
 			}
-			if got := CheckRestrictions(c.account, &r, restrictedNow, LatestProtocol); !errors.Is(got, want) || got != nil && !r.MayBeRestricted() {
+			if got := CheckRestrictions(c.account, &r, restrictedNow, &Committee{Protocol: 5}); !errors.Is(got, want) || got != nil && !r.MayBeRestricted() {
 				t.Errorf("%s, %s: got %v, want %v, and MayBeRestricted is %v", name, payment, got, want, r.MayBeRestricted())
 			}
 		}

@@ -11,7 +11,7 @@ const (
 	// OldestLiveProtocol is the lowest in which nodes take payments. A chain in an earlier one can still be read, verified, exported and switched.
 	OldestLiveProtocol Protocol = 4
 	// LatestProtocol is the highest version that this code implements. New chains begin in it.
-	LatestProtocol Protocol = 5
+	LatestProtocol Protocol = 6
 )
 
 // Rules are all that differs between versions of the protocol. Code asks them, and compares no version numbers.
@@ -95,6 +95,16 @@ type Rules struct {
 	Slices bool
 	// Cards says that a P-256 key can sign as a card, with a [Stamp].
 	Cards bool
+	// StopsHomeChanges says that a stopped account's owner keys can change only keys, and not homes.
+	StopsHomeChanges bool
+	// FencedHoldsOutlast says that a hold which names a fence must outlast its purchase. So no decline for its deadline comes before the fence.
+	FencedHoldsOutlast bool
+	// BoundsReservesByRight says that [MaxReservesByLimitedKey] also binds a key that may neither pay nor pay out.
+	BoundsReservesByRight bool
+	// SeizesReserves says that a seizure can take the money that an account keeps for its records.
+	SeizesReserves bool
+	// DistrustsUncountedSales says that only a key which could send the money anyway refunds a payment from before [Committee.CountedFrom].
+	DistrustsUncountedSales bool
 	// KnowsAnchors says that a build with this version can read in a peer's status that it has an anchor. It is no rule of the chain.
 	KnowsAnchors bool
 	// KnowsStalls says the same of the share of its time that the peer loses.
@@ -108,7 +118,7 @@ type Rules struct {
 // rules holds every version's rules. Each is the one before it, with what it changes.
 var rules = func() (all [LatestProtocol + 1]Rules) {
 	var r Rules
-	for i, amend := range [LatestProtocol]func(*Rules){version1, version2, version3, version4, version5} {
+	for i, amend := range [LatestProtocol]func(*Rules){version1, version2, version3, version4, version5, version6} {
 		amend(&r)
 		all[i+1] = r
 	}
@@ -178,6 +188,15 @@ func version5(r *Rules) {
 	r.KnowsStalls = true
 	r.KnowsHints = true
 	r.KnowsPlans = true
+}
+
+// version6 changes no format, and only forbids or allows what a receipt of version 5 can express. So the oldest client stays.
+func version6(r *Rules) {
+	r.StopsHomeChanges = true
+	r.FencedHoldsOutlast = true
+	r.BoundsReservesByRight = true
+	r.SeizesReserves = true
+	r.DistrustsUncountedSales = true
 }
 
 // Rules returns the rules of a version. A later version than this code implements gets

@@ -72,6 +72,21 @@ func (g *Genesis) InheritedSlot() Slot {
 	return max(g.Parent.Base.Slot, g.Parent.Genesis.InheritedSlot())
 }
 
+// countedFrom returns the [Committee.CountedFrom] of epoch 0. It goes only by what the chain's id covers, which the ancestors' versions are not.
+// A chain began to count refunds when it began to prove absence.
+func (g *Genesis) countedFrom() Slot {
+	p := g.Parent
+	switch {
+	case p == nil:
+		return 0
+	case p.Base.Seq == 0 || p.Closed.From == 1: // It made no payment, or began in a version that counts.
+		return p.Genesis.countedFrom()
+	case p.Closed.From == 0:
+		return max(p.Genesis.countedFrom(), p.Base.Slot+1)
+	}
+	return max(p.Genesis.countedFrom(), p.Closed.From.LastSlot())
+}
+
 // HeirOf returns the genesis that goes on from a chain, if that is one of this chain's ancestors, and otherwise nil.
 func (g *Genesis) HeirOf(ancestor Hash) *Genesis {
 	for ; g.Parent != nil; g = &g.Parent.Genesis {

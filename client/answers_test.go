@@ -146,7 +146,7 @@ func (f *fixture) hidingTheProtocol() *client.Client {
 }
 
 func withoutProtocol(result any) any {
-	for _, member := range []string{"protocol", "file_hash", "unit"} {
+	for _, member := range []string{"protocol", "oldest_client", "file_hash", "unit"} {
 		delete(result.(map[string]any)["genesis"].(map[string]any), member)
 	}
 	return result

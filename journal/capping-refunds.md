@@ -110,4 +110,4 @@ The index rebuilds a tree from its rows for each refund, which is why it moves o
 
 ## What was open at commit 55fcbc4c
 
-The ledger does not count the refunds from before version 5. So a refund that is sent without the libraries, or through an index that lies, can give such a sale back once more. Shown by `TestKnownIssueTheLedgerDoesNotCountRefundsFromBeforeVersion5`.
+The ledger does not count the refunds from before version 5. So a refund that is sent without the libraries, or through an index that lies, can give such a sale back once more. [Version 6](version-6.md#sales-from-before-version-5) has since denied such sales to keys that may only refund.

@@ -67,8 +67,8 @@ func (m *byValidator[Value]) Decode(ctx *kong.DecodeContext) error {
 // newEpoch returns the epoch that the flags describe, if it can follow the committee.
 func (f *editFlags) newEpoch(previous *chain.Committee) (chain.NewEpoch, error) {
 	next := chain.NewEpoch{Epoch: previous.Epoch + 1, Protocol: cmp.Or(f.Protocol, previous.Protocol), OldestClient: f.OldestClient}
-	if oldest := max(previous.OldestClient, next.Protocol.Rules().OldestClient); f.OldestClient == 0 && next.Protocol > previous.Protocol && oldest < next.Protocol && next.Protocol <= chain.LatestProtocol {
-		next.OldestClient = oldest
+	if earlier := next.Protocol.EarlierClients(); f.OldestClient == 0 && next.Protocol > previous.Protocol && earlier != 0 {
+		next.OldestClient = max(earlier, previous.OldestClient)
 	}
 	if err := next.CheckSwitch(previous); err != nil {
 		return next, err

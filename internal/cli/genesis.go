@@ -54,6 +54,7 @@ func (c *genesisCommand) Run(out io.Writer) error {
 	// A genesis of the first version names none, which keeps the chain id that its inputs have always had.
 	if c.Protocol != chain.FirstProtocol {
 		terms.BeginsIn = cmp.Or(c.Protocol, chain.LatestProtocol)
+		terms.ServesFrom = terms.BeginsIn.EarlierClients()
 	}
 	if terms.Unit = chain.Amount(c.Unit); c.Unit == 0 && terms.BeginsIn.Rules().Units {
 		terms.Unit = usualUnit(c.Currency)

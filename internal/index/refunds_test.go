@@ -419,17 +419,38 @@ func hideARefund(t *testing.T, hidden []string) {
 	})
 }
 
+func (c *counter) switchTo(version chain.Protocol) {
+	c.BetweenSteps(func() {
+		act := c.Proposer.ValidatorsAct()
+		act.Change.(*chain.SetValidators).Protocol, act.Approvals = version, nil
+		c.Proposer.FinalizeActs(c.Act(act.Version, act.Change))
+		c.Proposer.EnterEpoch()
+	})
+	time.Sleep(time.Second)
+}
+
+func TestInVersion6ATillRefundsOnlySalesThatTheLedgerHasCounted(t *testing.T) {
+	atCounter(t, 4, func(c *counter) {
+		till, earlier := c.till(chain.MayRefund), c.sell(10)
+		c.gives(3)(c.refund(till, earlier, 3, "cake"))
+		c.switchTo(5)
+		time.Sleep(chain.MaxLifetime)
+		later := c.sell(10)
+		c.switchTo(6)
+		if _, err := c.refund(till, earlier, 0, ""); !errors.Is(err, chain.KeyLacksRight) {
+			t.Errorf("the till's refund of the earlier sale gives %v", err)
+		}
+		c.gives(10)(c.refund(till, later, 0, ""))
+		c.gives(7)(c.refund(c.AccountKeys[1], earlier, 0, ""))
+		c.expectSpent(0)
+	})
+}
+
 func TestRefundsFromBeforeTheSwitchToVersion5StillCount(t *testing.T) {
 	atCounter(t, 4, func(c *counter) {
 		till, sale := c.till(chain.MayRefund), c.sell(10)
 		first := c.gives(3)(c.refund(till, sale, 3, "cake"))
-		c.BetweenSteps(func() {
-			act := c.Proposer.ValidatorsAct()
-			act.Change.(*chain.SetValidators).Protocol, act.Approvals = 5, nil
-			c.Proposer.FinalizeActs(c.Act(act.Version, act.Change))
-			c.Proposer.EnterEpoch()
-		})
-		time.Sleep(time.Second)
+		c.switchTo(5)
 		if c.gives(3)(c.refund(till, sale, 3, "cake")) != first {
 			t.Error("a repeat is another refund")
 		}

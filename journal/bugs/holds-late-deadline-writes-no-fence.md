@@ -14,4 +14,4 @@
 
 **Test.** `TestTheRestrictionsOnEveryKindOfPayment` and `TestALaneRefusesWhatIsRestrictedByEitherWay`.
 
-**What is open.** A validator that lies or runs 0.4.0 lets one through, until [version 6](../version-6.md). Its receipt does not claim a fence: `PutsUpFence` is false.
+**In the ledger.** From [version 6](../version-6.md) such a hold is void, whichever lane passes it: `TestWhatVersion6Changes`.

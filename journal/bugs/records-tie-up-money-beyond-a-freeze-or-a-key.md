@@ -16,5 +16,5 @@ The other half is for what lanes have accepted but not yet executed. A mandate w
 
 **Test.** `TestTheRestrictionsOnEveryKindOfPayment` and `TestAFrozenAccountKeepsAtMostTwoReservesFromASeizure`.
 
-**What is open.** The ledger does not enforce this, so a validator that lies or runs 0.4.0 lets it through: `TestKnownIssueTheLedgerDoesNotEnforceTheRestrictions`. So does a burst that is larger than the other half, which shrinks as the chain fills.
-And an account can raise its reserves before it is frozen. These need [version 6](../version-6.md).
+**In the ledger.** A validator that lies passes those refusals, and an account can raise its reserves before it is frozen. So in [version 6](../version-6.md) a seizure ignores the reserves, and such a key is held to two.
+The tests are `TestFromVersion6NoLaneHelpsAFrozenAccountBeyondASeizure` and `TestWhatVersion6Changes`.

@@ -14,4 +14,4 @@
 
 **Test.** `TestTheRestrictionsOnEveryKindOfPayment` and `TestALaneRefusesWhatIsRestrictedByEitherWay`.
 
-**What is open.** A validator that lies or runs 0.4.0 lets them through, until [version 6](../version-6.md).
+**In the ledger.** From [version 6](../version-6.md) they are void, whichever lane passes them: `TestWhatVersion6Changes`.

@@ -10,6 +10,6 @@
 
 **Fix.** `act draft seize` needs either `--payment` or `--no-payment`. No ledger can know which payment an order means.
 
-**Cost.** A script that seizes must add a flag. A program that makes the act with a library is not asked.
+**Cost.** A script that seizes must add a flag. A program that makes the act with a library is not asked, but the act's description tells each officer that it names none.
 
 **Test.** `TestASeizureNamesItsPaymentOrSaysThatThereIsNone`.

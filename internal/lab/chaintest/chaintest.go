@@ -58,7 +58,7 @@ func NewNetworkIn(protocol chain.Protocol, validators, accounts int, slot chain.
 		n.AccountKeys = append(n.AccountKeys, chain.NewKey(sha256.Sum256(fmt.Append(nil, "account ", i))))
 		rows = append(rows, chain.Account{Address: n.Address(i), Balance: Funds})
 	}
-	n.Genesis = must(genesis.Build(chain.Genesis{Name: "test", BeginsIn: protocol, Currency: "XTS", Validators: keys, Operators: operators}, rows))
+	n.Genesis = must(genesis.Build(chain.Genesis{Name: "test", BeginsIn: protocol, ServesFrom: protocol.EarlierClients(), Currency: "XTS", Validators: keys, Operators: operators}, rows))
 	return n
 }
 

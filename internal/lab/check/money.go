@@ -10,11 +10,11 @@ import (
 // contextOf leaves the rules for changing the operators and the validators to package chain, as the checker does the proofs of epochs.
 func contextOf(at chain.Place) reference.Context {
 	var version chain.Protocol
-	var guardedFrom chain.Slot
+	var guardedFrom, countedFrom chain.Slot
 	if at.Committee != nil {
-		version, guardedFrom = at.Committee.Protocol, at.Committee.GuardedFrom
+		version, guardedFrom, countedFrom = at.Committee.Protocol, at.Committee.GuardedFrom, at.Committee.CountedFrom
 	}
-	return reference.Context{Seq: at.Seq, Slot: at.Slot, Protocol: version, GuardedFrom: guardedFrom, Enact: func(act *chain.Act, before, _ *chain.Governance) *chain.Governance {
+	return reference.Context{Seq: at.Seq, Slot: at.Slot, Protocol: version, GuardedFrom: guardedFrom, CountedFrom: countedFrom, Enact: func(act *chain.Act, before, _ *chain.Governance) *chain.Governance {
 		if next, outcome, _ := before.Execute(act, at); outcome == chain.Paid {
 			return next
 		}

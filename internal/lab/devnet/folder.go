@@ -179,7 +179,8 @@ func (f *folder) create(ctx context.Context, config Config) (*genesis.Genesis, e
 		keys[f.operatorKey(i)], operators[i] = key, key.Public()
 	}
 	g, err := genesis.Build(chain.Genesis{
-		Name: config.Name, BeginsIn: chain.LatestProtocol, Currency: currency, Reserve: config.Reserve, FreeAccountsPerDay: config.FreeAccountsPerDay, Validators: validators, Operators: operators,
+		Name: config.Name, BeginsIn: chain.LatestProtocol, ServesFrom: chain.LatestProtocol.EarlierClients(),
+		Currency: currency, Reserve: config.Reserve, FreeAccountsPerDay: config.FreeAccountsPerDay, Validators: validators, Operators: operators,
 	}, accounts)
 	if err != nil {
 		return nil, err

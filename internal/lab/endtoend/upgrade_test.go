@@ -18,7 +18,7 @@ import (
 const switchStep = "Switch to a new version of the protocol"
 
 // previousProtocol is the version in which the previous release's chains begin.
-const previousProtocol = chain.LatestProtocol - 1
+const previousProtocol = 4
 
 // A network of the previous release with an archive, a bucket and an index is rolled to this build under that release's load, and then switched under this build's.
 func TestUpgradeFromThePreviousRelease(t *testing.T) {
@@ -29,12 +29,14 @@ func TestUpgradeFromThePreviousRelease(t *testing.T) {
 		n.offload(old, bucket)
 		n.offload(program, bucket)
 		n.restart("a0", old, syscall.SIGKILL, history.DoWipe) // It must be able to start from what this build has saved.
-		n.roll()
+		n.roll(5)
 		n.restart("a0", program, syscall.SIGKILL, history.DoKill)
 		n.await("from the genesis", old, "verify", "--genesis", "genesis", "--node", n.urls("v0"))
 	}, func() {
-		n.switchVersion()
+		n.switchVersion(5)
 		n.restart("v3", program, syscall.SIGKILL, history.DoKill) // It replays the switch.
+		n.draftSwitch(5, chain.LatestProtocol)
+		n.switchVersion(chain.LatestProtocol)
 		n.offload(program, bucket)
 	})
 
@@ -77,10 +79,10 @@ func TestUpgradeFromThePreviousReleaseWithWalletsInFlight(t *testing.T) {
 	hooks := n.addWebhooks()
 	loads := n.loadDuring(program, func() {
 		n.sell(n.previous, "r0")
-		n.roll()
+		n.roll(chain.LatestProtocol)
 		n.sell(n.previous, "r0")
 		wallets := n.holdWallets()
-		n.switchVersion()
+		n.switchVersion(chain.LatestProtocol)
 		n.finishWallets(wallets)
 		n.stop("index", syscall.SIGKILL)
 		n.start("index", program)
@@ -118,9 +120,8 @@ func (n *releasedNetwork) expectFolderRefused(name string) {
 	}
 }
 
-// roll moves all but r1 and the index to this build, with crashes, lost disks and steps back. It drafts the switch on the way.
-func (n *releasedNetwork) roll() {
-	t := n.t
+// roll moves all but r1 and the index to this build, with crashes, lost disks and steps back. It drafts the switch to a version on the way.
+func (n *releasedNetwork) roll(version chain.Protocol) {
 	for _, name := range []string{"r0", "v0", "v1"} {
 		n.restart(name, program, syscall.SIGTERM, history.DoKill)
 	}
@@ -129,14 +130,8 @@ func (n *releasedNetwork) roll() {
 	n.restart("v1", program, syscall.SIGKILL, history.DoWipe)
 	n.restart("v4", n.previous, syscall.SIGKILL, history.DoWipe)
 
-	draft := strings.Fields(strings.ReplaceAll(readRunbook().steps[switchStep], `"$VALIDATORS"`, n.urls(founders...)))
-	version := fmt.Sprintf("version %d of the protocol", chain.LatestProtocol)
-	if shown := n.draft(program, draft[1:]...); !strings.Contains(shown, fmt.Sprintf("SWITCH THE PROTOCOL from version %d to %d", previousProtocol, chain.LatestProtocol)) {
-		t.Errorf("the draft says %q", shown)
-	}
-	if output, err := n.run(program, n.submission()...); err == nil || err.Error() != "exit status 3" || !strings.Contains(output, "must first run a build with "+version) {
-		t.Fatalf("a switch with most validators left behind gave %v: %s", err, output)
-	}
+	n.draftSwitch(previousProtocol, version)
+	n.expectSwitchRefused(version)
 
 	for _, build := range []string{n.previous, program} {
 		for _, name := range []string{"r0", "v0", "v1"} {
@@ -148,11 +143,27 @@ func (n *releasedNetwork) roll() {
 	}
 }
 
-func (n *releasedNetwork) switchVersion() {
+// draftSwitch follows the runbook, which names the latest version.
+func (n *releasedNetwork) draftSwitch(from, to chain.Protocol) {
+	adapt := strings.NewReplacer(`"$VALIDATORS"`, n.urls(founders...), fmt.Sprint("--protocol ", chain.LatestProtocol), fmt.Sprint("--protocol ", to))
+	draft := strings.Fields(adapt.Replace(readRunbook().steps[switchStep]))
+	if shown := n.draft(program, draft[1:]...); !strings.Contains(shown, fmt.Sprintf("SWITCH THE PROTOCOL from version %d to %d", from, to)) {
+		n.t.Errorf("the draft says %q", shown)
+	}
+}
+
+func (n *releasedNetwork) expectSwitchRefused(version chain.Protocol) {
+	output, err := n.run(program, n.submission()...)
+	if err == nil || err.Error() != "exit status 3" || !strings.Contains(output, fmt.Sprintf("must first run a build with version %d of the protocol", version)) {
+		n.t.Fatalf("a switch with most validators left behind gave %v: %s", err, output)
+	}
+}
+
+func (n *releasedNetwork) switchVersion(version chain.Protocol) {
 	// The checker expects the operators' act only in a run that changes the validators.
 	n.faults = append(n.faults, history.Fault{Do: "rekey", From: time.Now(), Until: time.Now()})
 	n.mustRun(program, n.submission()...)
-	n.await(fmt.Sprint("protocol version ", chain.LatestProtocol), program, "validators", "--node", n.urls("v4"))
+	n.await(fmt.Sprint("protocol version ", version), program, "validators", "--node", n.urls("v4"))
 }
 
 func TestThisBuildsClientsWorkAtThePreviousReleasesNodes(t *testing.T) {

@@ -12,12 +12,17 @@ import (
 	"kestrel/internal/lab/history"
 )
 
-// startLatestRelease returns a network of 0.4.0, in version 5, whose validators have anchors.
-func startLatestRelease(t *testing.T) *releasedNetwork {
+func latestRelease(t *testing.T) string {
 	release := os.Getenv("KESTREL_TEST_LATEST")
 	if release == "" {
 		t.Skip("KESTREL_TEST_LATEST must name the kestrel of 0.4.0, as in 'scripts/test upgrade'")
 	}
+	return release
+}
+
+// startLatestRelease returns a network of 0.4.0, in version 5, whose validators have anchors.
+func startLatestRelease(t *testing.T) *releasedNetwork {
+	release := latestRelease(t)
 	n := prepareNetwork(t, release)
 	anchors := map[string]string{}
 	for i, name := range founders {
@@ -33,6 +38,7 @@ func startLatestRelease(t *testing.T) *releasedNetwork {
 }
 
 // The release's load adds keys and refunds, so that any changed rule of version 5 parts the two builds' state roots.
+// That load pays on across the switch to version 6, and the release's index and commands work after it.
 func TestUpgradeFromTheLatestRelease(t *testing.T) {
 	n := startLatestRelease(t)
 	old, bucket := n.previous, n.startArchive()
@@ -47,14 +53,22 @@ func TestUpgradeFromTheLatestRelease(t *testing.T) {
 		}
 		n.restart("v1", program, syscall.SIGKILL, history.DoWipe)
 		n.restart("v4", old, syscall.SIGKILL, history.DoWipe)
-	}, func() {
+		n.draftSwitch(5, chain.LatestProtocol)
+		n.expectSwitchRefused(chain.LatestProtocol)
 		for _, name := range founders[2:] {
 			n.restart(name, program, syscall.SIGKILL, history.DoKill)
 		}
+		n.await("from the genesis", old, "verify", "--genesis", "genesis", "--node", n.urls("v0"))
+		n.switchVersion(chain.LatestProtocol)
+	}, func() {
+		n.restart("v3", program, syscall.SIGKILL, history.DoKill) // It replays the switch.
 	})
+	n.await("program is too old", program, "status", "--node", n.urls("r1"))
+	n.restart("r1", program, syscall.SIGTERM, history.DoKill)
+	n.await("from the genesis", program, "verify", "--genesis", "genesis", "--node", n.urls("v0"))
 	for _, build := range []string{old, program} {
-		n.await("from the genesis", build, "verify", "--genesis", "genesis", "--node", n.urls("v0"))
 		n.await("sealed", build, "pay", "--key", "keys/account-0.key", "--to", upgradeShop.String(), "--amount", "1", "--wait", "sealed", "--node", n.urls("r1"))
+		n.await("Paid "+salePrice.String(), build, "paid", n.sell(build, "r0"), "--level", "final", "--index", n.urls("index"))
 	}
 	n.verifyArchive(bucket)
 }
@@ -89,4 +103,11 @@ func TestWhatTheLatestReleaseStoredOpensWhole(t *testing.T) {
 	if output := n.mustRun(old, "balance", upgradeShop.String(), "--prove", "--node", n.urls("v0")); !strings.Contains(output, (3*salePrice + 3*chain.Unit).String()) {
 		t.Errorf("the shop has %s", output)
 	}
+}
+
+func TestAChainThatBeganInThisReleaseServesTheLatestRelease(t *testing.T) {
+	old, network := latestRelease(t), startWithASplit(t)
+	n := &releasedNetwork{t: t, dir: network.Dir, addresses: map[string]string{"r0": strings.TrimPrefix(network.Readers[0], "http://")}}
+	n.await("Paid "+salePrice.String(), old, "paid", n.sell(old, "r0"), "--level", "final", "--index", network.Index)
+	n.await("", old, "balance", upgradeShop.String(), "--prove", "--node", n.urls("r0"))
 }

@@ -35,7 +35,7 @@ func (l *Ledger) decideCase(p *chain.Payment, c chain.Case, at Context, e *Effec
 	if act.Version != version || !authorized(l.Governance, act) || refunds && !at.Protocol.Rules().CapsRefunds {
 		return
 	}
-	e.rest.seizes = seizes
+	e.rest.seizes, e.rest.seizesReserves = seizes, seizes && at.Protocol.Rules().SeizesReserves
 	cases, obstacle := changeCases(slices.Clone(before), c.Reference, act.Change)
 	if obstacle == 0 && refunds {
 		obstacle = l.seizedObstacle(p, seize.Refund, at, e)

@@ -71,10 +71,12 @@ type key struct {
 
 func (k *key) isOwner() bool { return k.Limits == limits{Rights: mayAll} && len(k.payees) == 0 }
 
+func (k *key) sends() bool { return k.Limits.Rights&(mayPay|mayPayOut) != 0 }
+
 func (k *key) expired(now uint32) bool { return k.Limits.Expires != 0 && k.Limits.Expires <= now }
 
 func (k *key) lacksBound(rules chain.Rules) bool {
-	onlyRefunds := k.Limits.Rights&mayRefund != 0 && k.Limits.Rights&(mayPay|mayPayOut) == 0
+	onlyRefunds := k.Limits.Rights&mayRefund != 0 && !k.sends()
 	return rules.BoundsRefundKeys && onlyRefunds && k.Limits.Budget == 0 && len(k.payees) == 0
 }
 
@@ -177,12 +179,13 @@ func (r *keyring) putKey(address chain.Address, k *key, e *Effect) {
 // checkAuthority voids a payment that would otherwise be paid or declined, unless its key may sign it.
 func (l *Ledger) checkAuthority(p *chain.Payment, at Context, e *Effect) {
 	plain := p.Signer == chain.Address{} && p.Details.IsZero() && l.standings[l.number(p.Payer)].Stored == 0
-	if e.Outcome.Settles() && p.Act == nil && !plain && !l.hasAuthority(p, at.Slot, at.Protocol.Rules(), e) {
+	if e.Outcome.Settles() && p.Act == nil && !plain && !l.hasAuthority(p, at, e) {
 		e.Outcome, e.Reason = chain.Void, 0
 	}
 }
 
-func (l *Ledger) hasAuthority(p *chain.Payment, slot chain.Slot, rules chain.Rules, e *Effect) bool {
+func (l *Ledger) hasAuthority(p *chain.Payment, at Context, e *Effect) bool {
+	slot, rules := at.Slot, at.Protocol.Rules()
 	ring, address, right, kind := l.keyring(p.Payer, slot), p.Payer, uint8(mayPay), ""
 	if p.Signer != (chain.Address{}) {
 		address = p.Signer
@@ -200,9 +203,9 @@ func (l *Ledger) hasAuthority(p *chain.Payment, slot chain.Slot, rules chain.Rul
 		return false
 	case right == mayRefund && signer.lacksBound(rules):
 		return false
-	case kind == "refund" && len(p.Details.Data()) < unprovenSwapSize+32 && signer.Limits.Rights&(mayPay|mayPayOut) == 0:
+	case kind == "refund" && !signer.sends() && !isProven(p, at):
 		return false
-	case ring.Stopped && (right != mayManage || !signer.isOwner()):
+	case ring.Stopped && (right != mayManage || !signer.isOwner()), ring.Stopped && rules.StopsHomeChanges && strings.HasSuffix(kind, "_home"):
 		return false
 	}
 	var total uint64
@@ -221,7 +224,9 @@ func (l *Ledger) hasAuthority(p *chain.Payment, slot chain.Slot, rules chain.Rul
 		}
 		signer.Spent += total
 		ring.putKey(address, signer, e)
-		e.rest.hasBudget = true
+	}
+	if signer.Limits.Budget != 0 || rules.BoundsReservesByRight && !signer.sends() {
+		e.more().limited = true
 	}
 	return right&(mayManage|mayGuard) == 0 || strings.HasSuffix(kind, "_home") || l.keyring(p.Payee, slot).change(readKeyChange(p), signer, rules, e)
 }

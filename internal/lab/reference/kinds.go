@@ -15,6 +15,8 @@ type Context struct {
 	Protocol chain.Protocol
 	// GuardedFrom is the slot since which every paid request has left a record.
 	GuardedFrom chain.Slot
+	// CountedFrom is the slot since which the tallies have every refund.
+	CountedFrom chain.Slot
 	// Settled says that an earlier payment with the same id was paid or declined.
 	Settled bool
 	// HasSettled says the same of any other id.
@@ -71,7 +73,8 @@ func (l *Ledger) read(p *chain.Payment, version chain.Protocol, e *Effect) bool 
 	case "sale":
 		return l.addParts(p, saleOf(p).parts, e) && mayAttempt(p) && version.Rules().Sales && mayHaveTerms(saleOf(p), version)
 	case "hold":
-		return readHold(p, e) && mayAttempt(p) && version.Rules().Holds && mayHaveTerms(saleOf(p), version)
+		outlasts := saleOf(p).fence == 0 || saleOf(p).until > p.Expiry || !version.Rules().FencedHoldsOutlast
+		return readHold(p, e) && outlasts && mayAttempt(p) && version.Rules().Holds && mayHaveTerms(saleOf(p), version)
 	case "capture", "release":
 		return l.readCapture(p, name == "release", e) && version.Rules().Holds && mayName(captureOf(p).fence, version)
 	case "cancel_request":

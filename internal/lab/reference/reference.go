@@ -117,7 +117,8 @@ type Effect struct {
 type rest struct {
 	legs       []Leg
 	governance *chain.Governance
-	seizes     bool
+	// seizes says that no freeze stops it, and seizesReserves that no storage reserve does.
+	seizes, seizesReserves bool
 	// fence is put up if the payment is declined.
 	fence   *chain.Record
 	refunds *refunded
@@ -199,7 +200,7 @@ func (l *Ledger) obstacle(e *Effect, seq uint64) chain.Reason {
 			return chain.InsufficientFunds
 		case funds-leg.Amount < reserve && rank >= free:
 			return chain.PayerReserve
-		case !l.keeps(funds-leg.Amount, l.standings[leg.From].Reserves):
+		case !l.keeps(funds-leg.Amount, l.standings[leg.From].Reserves) && (e.rest == nil || !e.rest.seizesReserves):
 			return chain.StorageReserve
 		}
 		if _, rank, exists := l.after(done, leg.To); leg.To != Outside && !exists && leg.Amount < reserve && rank >= free {

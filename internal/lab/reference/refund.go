@@ -38,6 +38,14 @@ func peakAndFence(p *chain.Payment) (peak []byte, fence uint32) {
 	return peak, fence
 }
 
+// isProven reports whether a refund names a peak, and a payment whose earlier refunds are all known to be in the tally.
+func isProven(p *chain.Payment, at Context) bool {
+	peak, _ := peakAndFence(p)
+	expiry := expiryOf(p.Refunds)
+	counted := at.CountedFrom == 0 || expiry != never && 2*int64(expiry)-121 >= int64(at.CountedFrom)
+	return len(peak) > 0 && (counted || !at.Protocol.Rules().DistrustsUncountedSales)
+}
+
 // refund decides one. It is void if the trees have let it through although the plain sums forbid it: a lane should have refused its evidence.
 func (l *Ledger) refund(p *chain.Payment, at Context, e *Effect) bool {
 	_, fence := peakAndFence(p)

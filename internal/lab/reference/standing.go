@@ -16,8 +16,8 @@ type lasting struct {
 	opens           []Account
 	writes          []write
 	slot            chain.Slot
-	// hasBudget says that the key which signed it has one.
-	hasBudget bool
+	// limited says that the key which signed it may tie up only two reserves.
+	limited bool
 }
 
 func (e *Effect) more() *rest {
@@ -162,7 +162,7 @@ func (l *Ledger) checkStorage(p *chain.Payment, at Context, e *Effect) {
 	}
 	var obstacle chain.Reason
 	for a, c := range l.charges(&e.rest.lasting) {
-		bound := e.rest.hasBudget || at.Protocol.Rules().BoundsReservesByOthers && a != l.number(p.Payer)
+		bound := e.rest.limited || at.Protocol.Rules().BoundsReservesByOthers && a != l.number(p.Payer)
 		overreaches := bound && c.reserves > 2 && c.reserves > l.standings[a].Reserves
 		if balance, exists := l.afterAll(e, a); !exists {
 			obstacle = chain.InsufficientFunds

@@ -2,6 +2,7 @@ package validator
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -13,8 +14,14 @@ import (
 )
 
 func TestALaneRefusesWhatIsRestrictedByEitherWay(t *testing.T) {
-	memnet.Test(t, func(t *testing.T) {
-		n := newNetwork(t, 2)
+	expectRestrictions(t, 5)
+	expectRestrictions(t, chain.LatestProtocol)
+}
+
+func expectRestrictions(t *testing.T, version chain.Protocol) {
+	memnet.Run(t, fmt.Sprint("version ", version), func(t *testing.T) {
+		memory := memnet.New()
+		n := startNetwork(t, version, memory, memory.Addresses(2), t.TempDir())
 		n.pay(0, 0)
 		c, owner, guardian := n.operator(0), n.AccountKeys[0], n.AccountKeys[1]
 		defer c.Close()
@@ -46,7 +53,7 @@ func TestALaneRefusesWhatIsRestrictedByEitherWay(t *testing.T) {
 }
 
 func TestALaneThatIsBehindDeniesNothingAndNoneRefusesWhatHasExecuted(t *testing.T) {
-	network := chaintest.NewNetworkIn(chain.LatestProtocol, 1, 2, 1000)
+	network := chaintest.NewNetworkIn(5, 1, 2, 1000)
 	disk := network.NewNode(replica.Options{})
 	nothing := func(payer, payee int) chain.Purchase {
 		terms := network.Purchase(payer, payee, 0)

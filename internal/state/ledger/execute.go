@@ -63,7 +63,7 @@ type execution struct {
 	arena   arena
 	// redone is the use of a key whose trial did not hold.
 	redone effect
-	// limitedKey says that its key has a budget.
+	// limitedKey says that chain.MaxReservesByLimitedKey binds its key.
 	limitedKey bool
 	// unsure says that the payment has learnt something that a trial cannot vouch for.
 	unsure bool

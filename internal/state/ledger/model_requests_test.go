@@ -57,7 +57,7 @@ func (m *model) drawAttempt(t *rapid.T, p *chain.Payment) {
 func (m *model) drawFence(t *rapid.T, key chain.RecordKey) chain.Fence {
 	record, _ := m.Record(key, m.slot)
 	standing := chain.FenceIn(record)
-	if m.version < chain.LatestProtocol && !seldom(t, "too early") {
+	if !m.version.Rules().FencesDeclines && !seldom(t, "too early") {
 		return 0
 	}
 	return rapid.SampledFrom([]chain.Fence{standing, 0, standing, standing, chain.NoFence, chain.Withdrawal, 7}).Draw(t, "fence")

@@ -29,6 +29,7 @@ type model struct {
 	holds   []chain.Hold
 	version chain.Protocol
 	guarded chain.Slot
+	counted chain.Slot
 	trail   refundTrail
 }
 
@@ -53,7 +54,7 @@ func addressOf(number int) chain.Address {
 }
 
 func (m model) child(slot chain.Slot) model {
-	return model{m.Clone(), slices.Clone(m.settled), maps.Clone(m.used), m.seq + 1, slot, m.holds, m.version, m.guarded, m.trail.branch()}
+	return model{m.Clone(), slices.Clone(m.settled), maps.Clone(m.used), m.seq + 1, slot, m.holds, m.version, m.guarded, m.counted, m.trail.branch()}
 }
 
 func (m *model) accounts() (all []chain.Account) {
@@ -65,7 +66,7 @@ func (m *model) accounts() (all []chain.Account) {
 
 func (m *model) execute(p *chain.Payment, index int) (chain.Outcome, chain.Reason) {
 	settled := func(id chain.ID) bool { return m.used[id] }
-	effect := m.Decide(p, reference.Context{Seq: m.seq, Slot: m.slot, Protocol: m.version, GuardedFrom: m.guarded, Settled: settled(p.ID), HasSettled: settled, InPast: m.trail.inPast})
+	effect := m.Decide(p, reference.Context{Seq: m.seq, Slot: m.slot, Protocol: m.version, GuardedFrom: m.guarded, CountedFrom: m.counted, Settled: settled(p.ID), HasSettled: settled, InPast: m.trail.inPast})
 	m.trail.note(p, effect.Outcome)
 	m.noteHold(p, effect.Outcome)
 	m.Apply(&effect)
@@ -201,7 +202,9 @@ func (w *twins) next(slots chain.Slot) *model {
 func (w *twins) execute(t *rapid.T) {
 	m := w.next(rapid.SampledFrom([]chain.Slot{1, 1, 2, 30}).Draw(t, "slots"))
 	if m.version < chain.LatestProtocol && rapid.IntRange(0, 7).Draw(t, "switch") == 7 {
-		m.version++
+		if m.version++; m.version == 5 {
+			m.counted = m.slot
+		}
 	}
 	w.run(t, m, rapid.IntRange(0, 30).Draw(t, "payments"), func() chain.Payment {
 		p := m.drawSigned(t)
@@ -226,7 +229,7 @@ func (w *twins) run(t failer, m *model, payments int, draw func() chain.Payment)
 		want[i].Outcome, want[i].Reason = m.execute(&p, i)
 	}
 	m.EndPartial(m.slot, payments)
-	executor, committee := w.ledger.After(chain.Past{Ancestors: chain.Accumulator{Peaks: m.trail.peaks}}), &chain.Committee{Protocol: m.version, GuardedFrom: m.guarded}
+	executor, committee := w.ledger.After(chain.Past{Ancestors: chain.Accumulator{Peaks: m.trail.peaks}}), &chain.Committee{Protocol: m.version, GuardedFrom: m.guarded, CountedFrom: m.counted}
 	inPieces, open := slices.Clone(receipts), executor.Begin(w.layers[top], committee, m.slot, 0)
 	for piece := range slices.Chunk(inPieces, 1+payments/(2+top)) {
 		open.Execute(piece, nil, nil)
@@ -399,7 +402,8 @@ func TestLedgerAgreesWithTheModel(t *testing.T) {
 			opening(rapid.IntRange(0, 70).Draw(t, "accounts")).WithSmallSections(), rapid.SampledFrom([]chain.Amount{0, 3, 20}).Draw(t, "reserve"),
 			rapid.Uint32Range(0, 4).Draw(t, "free accounts"), rapid.SampledFrom([]uint64{0, 14 << 27, 1 << 32}).Draw(t, "crowding"),
 		)
-		w.models[0].version = rapid.SampledFrom([]chain.Protocol{chain.LatestProtocol, 3}).Draw(t, "version")
+		w.models[0].version = rapid.SampledFrom([]chain.Protocol{chain.LatestProtocol, 3, 5}).Draw(t, "version")
+		w.models[0].counted = rapid.SampledFrom([]chain.Slot{0, now - 60}).Draw(t, "counted from")
 		w.models[0].guarded = rapid.SampledFrom([]chain.Slot{0, 0, now - 60}).Draw(t, "guarded from")
 		t.Repeat(map[string]func(*rapid.T){
 			"execute": w.execute, "execute more": w.execute, "undo": w.undo, "finalize": w.finalize,

@@ -79,7 +79,7 @@ func (x *execution) debit(leg *chain.Posting) chain.Reason {
 	case leg.Type == chain.Captured:
 	case x.belowReserve(payer.before.number, payer.after):
 		return chain.PayerReserve
-	case x.belowStorageReserve(payer):
+	case x.belowStorageReserve(payer) && !(x.receipt.IsSeizure() && x.layer.Protocol().Rules().SeizesReserves):
 		return chain.StorageReserve
 	case leg.Type == chain.Held:
 		x.loadStanding(payer).Held += leg.Amount

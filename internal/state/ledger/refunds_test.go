@@ -7,7 +7,6 @@ import (
 	"pgregory.net/rapid"
 
 	"kestrel/chain"
-	"kestrel/internal/lab/knownissue"
 )
 
 // A refundTale runs each payment in a partial block of its own, in the ledger and in the model.
@@ -195,16 +194,4 @@ func TestRefundsAndSeizuresNeverExceedTheirPayments(t *testing.T) {
 			"": func(t *rapid.T) { k.compareRoots(t) },
 		})
 	})
-}
-
-func TestKnownIssueTheLedgerDoesNotCountRefundsFromBeforeVersion5(t *testing.T) {
-	k := newRefundTale(t)
-	k.model().version = 4
-	sale, labelled := k.sell(5), k.terms(k.shop, k.customer, 5)
-	labelled.Refunds = sale.ID
-	k.expect("a refund in version 4", chain.Payment{Purchase: labelled}, chain.Paid, 0)
-	k.model().version = 5
-	blank := k.evidence(sale, first)
-	knownissue.Expect(t, "the sale is refunded once more", k.send(k.refund(blank, first, 5)).Outcome == chain.Paid)
-	k.expect("a third refund", k.refund(blank, first, 5), chain.Declined, chain.RefundOvertaken)
 }

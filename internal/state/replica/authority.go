@@ -11,7 +11,7 @@ func (r *Reader) Authority(p *chain.Payment) chain.Denial {
 	if !p.HasSigner() && !p.IsKeyChange() && state.Flags(p.Payer)&chain.NeedsKeyring == 0 {
 		return 0 // This spares nearly every payment an allocation.
 	}
-	return chain.CheckAuthority(state, new(p.Unexecuted()), tip.Header.Slot.Second(), r.Network().Protocol)
+	return chain.CheckAuthority(state, new(p.Unexecuted()), tip.Header.Slot.Second(), r.Network().Committee)
 }
 
 // Restriction is [chain.CheckRestrictions] after the latest partial block.
@@ -22,7 +22,7 @@ func (r *Reader) Restriction(p *chain.Payment) error {
 	r.ledgerMu.RLock()
 	defer r.ledgerMu.RUnlock()
 	tip := r.published.Load().tip(chain.Provisional)
-	return chain.CheckRestrictions(r.ledger.StateAfter(tip.layer), new(p.Unexecuted()), tip.Header.Slot.Second(), r.Network().Protocol)
+	return chain.CheckRestrictions(r.ledger.StateAfter(tip.layer), new(p.Unexecuted()), tip.Header.Slot.Second(), r.Network().Committee)
 }
 
 // CheckReader returns why a key may not read an account now, as the provisional chain stands, or zero.

@@ -7,7 +7,7 @@ import { MalformedError, OutdatedError, ProofError } from "./errors.js";
 
 const MOST_VALIDATORS = 128;
 /** The latest version of the protocol that this library implements. */
-export const LATEST_PROTOCOL = 5;
+export const LATEST_PROTOCOL = 6;
 /** No epoch follows this one, so a question after it brings no proofs. */
 export const MAX_EPOCH = 4095;
 

@@ -194,7 +194,7 @@ test("a wallet is told of the request, and not of one attempt", { timeout: 180_0
       await ask("kestrel_payment", { id: receipt.id }),
       await currentAnswer(node, "kestrel_block"),
     ];
-    const { protocol, file_hash, unit, ...genesis } = network.genesis;
+    const { protocol, oldest_client, file_hash, unit, ...genesis } = network.genesis;
     const url = await serve(t, 0, {
       kestrel_network: () => ({ ...network, genesis }),
       kestrel_status: () => status,

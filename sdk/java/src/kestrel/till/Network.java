@@ -10,7 +10,9 @@ import java.util.List;
 /** A chain's committees from its genesis on, and what their signatures prove. It never changes: see {@link Epochs}. */
 final class Network {
   /** The latest version of the protocol that this library implements, which is also the first with cards. */
-  static final int PROTOCOL = 5;
+  static final int PROTOCOL = 6;
+  /** The first version that takes cards. */
+  static final int CARDS_SINCE = 5;
 
   final byte[] chain;
   final List<Committee> committees;

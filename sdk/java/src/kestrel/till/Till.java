@@ -168,10 +168,10 @@ public final class Till implements Closeable {
   /** The switch to version 5 may be later than the sighting, or the till may still be verifying it. */
   private void checkVersion(Nodes.Sighting old) throws TapException {
     if (nodes.network.isOutdated() || nodes.refusedAsOld) throw new TapException(Reason.VERSION, "the chain needs a newer library", null);
-    for (long began = loop.now(); nodes.network.latest().protocol < Network.PROTOCOL; nap()) {
+    for (long began = loop.now(); nodes.network.latest().protocol < Network.CARDS_SINCE; nap()) {
       boolean asked = nodes.sighting != old || loop.now() - began > Advisor.PATIENCE;
       Committee latest = nodes.network.latest();
-      if (latest.protocol < Network.PROTOCOL && (asked && nodes.claimedEpoch <= latest.epoch || loop.now() - began > CONNECT_TIMEOUT)) {
+      if (latest.protocol < Network.CARDS_SINCE && (asked && nodes.claimedEpoch <= latest.epoch || loop.now() - began > CONNECT_TIMEOUT)) {
         throw new TapException(Reason.VERSION, "the chain runs version " + latest.protocol + " of the protocol, which takes no cards", null);
       }
     }
