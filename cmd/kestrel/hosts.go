@@ -26,24 +26,25 @@ type hostsCommand struct {
 type hostsPlanCommand struct {
 	Folder string `arg:"" type:"path" help:"The run's folder."`
 
-	Hosts         string        `required:"" type:"existingfile" help:"The list of hosts. Each line is an address and what runs there, such as 'v3', 'r0 r5', 'sliced:2' or 'load:2'."`
-	Scenario      string        `required:"" type:"existingfile" help:"The network, the load and the faults, as for 'kestrel bench'."`
-	Places        mapFlags      `embed:""`
-	Distances     hosts.Source  `required:"" enum:"real,emulated" help:"real: the hosts are as far apart as the map says. emulated: the nodes add its round trips."`
-	NetworkFaults hosts.Source  `default:"emulated" enum:"real,emulated" help:"Who applies cuts, delays, thin links and wrong clocks. real: you do. emulated: the nodes do."`
-	Clients       load.Clients  `default:"shipped" enum:"plain,shipped" help:"As for 'kestrel bench'."`
-	Reboots       hosts.Source  `default:"emulated" enum:"real,emulated" help:"Who applies the fault 'reboot'. real: you cut the hosts' power, and then run their steps again. emulated: the hosts restart their nodes."`
-	TapPercent    float64       `placeholder:"N" help:"As for 'kestrel bench'."`
-	Tills         int           `placeholder:"N" help:"Keep so many Go clients connected to each sliced node, or without any to each read node. Each sells every 100 s."`
-	Seed          *uint64       `help:"The seed of the mix, the keys and the genesis (default: a new one)."`
-	Patience      time.Duration `default:"15s" help:"How long every host waits for verdicts after the last send and the last fault."`
-	Port          int           `default:"7400" help:"The first of the ports, of which a validator takes two and any other node one. 0 finds free ones, if all hosts are this machine."`
+	Hosts           string        `required:"" type:"existingfile" help:"The list of hosts. Each line is an address and what runs there, such as 'v3', 'r0 r5', 'sliced:2' or 'load:2'."`
+	Scenario        string        `required:"" type:"existingfile" help:"The network, the load and the faults, as for 'kestrel bench'."`
+	Places          mapFlags      `embed:""`
+	Distances       hosts.Source  `required:"" enum:"real,emulated" help:"real: the hosts are as far apart as the map says. emulated: the nodes add its round trips."`
+	NetworkFaults   hosts.Source  `default:"emulated" enum:"real,emulated" help:"Who applies cuts, delays, thin links and wrong clocks. real: you do. emulated: the nodes do."`
+	Clients         load.Clients  `default:"shipped" enum:"plain,shipped" help:"As for 'kestrel bench'."`
+	Reboots         hosts.Source  `default:"emulated" enum:"real,emulated" help:"Who applies the fault 'reboot'. real: you cut the hosts' power, and then run their steps again. emulated: the hosts restart their nodes."`
+	GoClientPercent int           `placeholder:"N" help:"As for 'kestrel bench'."`
+	TapPercent      float64       `placeholder:"N" help:"As for 'kestrel bench'."`
+	Tills           int           `placeholder:"N" help:"Keep so many Go clients connected to each sliced node, or without any to each read node. Each sells every 100 s."`
+	Seed            *uint64       `help:"The seed of the mix, the keys and the genesis (default: a new one)."`
+	Patience        time.Duration `default:"15s" help:"How long every host waits for verdicts after the last send and the last fault."`
+	Port            int           `default:"7400" help:"The first of the ports, of which a validator takes two and any other node one. 0 finds free ones, if all hosts are this machine."`
 }
 
 func (c *hostsPlanCommand) Run(context.Context) (err error) {
 	plan := hosts.Plan{
 		Seed: seedOrNew(c.Seed), Clients: c.Clients, Distances: c.Distances, NetworkFaults: c.NetworkFaults, Reboots: c.Reboots,
-		TapPercent: c.TapPercent, Tills: c.Tills, Patience: scenario.Duration(c.Patience), Command: "kestrel " + strings.Join(os.Args[1:], " "),
+		GoClientPercent: c.GoClientPercent, TapPercent: c.TapPercent, Tills: c.Tills, Patience: scenario.Duration(c.Patience), Command: "kestrel " + strings.Join(os.Args[1:], " "),
 	}
 	defaults := scenario.Scenario{Validators: benchValidators, Readers: 2, Accounts: 10_000, Balance: uint64(1000 * chain.Unit)}
 	if defaults.Map, err = c.Places.read(); err != nil {

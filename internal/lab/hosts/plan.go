@@ -56,9 +56,10 @@ type Plan struct {
 	NetworkFaults Source       `json:"network_faults"`
 	// Reboots that are Real end the hosts' steps too, which someone must then run again.
 	Reboots Source `json:"reboots"`
-	// TapPercent and Tills are as in load.Config.
-	TapPercent float64 `json:"tap_percent"`
-	Tills      int     `json:"tills"`
+	// GoClientPercent, TapPercent and Tills are as in load.Config.
+	GoClientPercent int     `json:"go_client_percent,omitempty"`
+	TapPercent      float64 `json:"tap_percent"`
+	Tills           int     `json:"tills"`
 	// Patience is how long purchases and nodes get to come to rest. No host can know when the others have, so all wait it out.
 	Patience scenario.Duration `json:"patience"`
 	Hosts    []Host            `json:"hosts"`
@@ -116,8 +117,8 @@ func (p *Plan) check() error {
 	if p.Scenario.LaterAccounts > 0 {
 		return errors.New("later accounts need a snapshot that one machine makes for all, so they cannot be had on separate hosts")
 	}
-	if p.Tills < 0 || !(p.TapPercent >= 0 && p.TapPercent <= 100) {
-		return errors.New("a number of tills cannot be negative, and the share of taps is from 0 to 100 percent")
+	if p.Tills < 0 || !(p.TapPercent >= 0 && p.TapPercent <= 100) || p.GoClientPercent < 0 || p.GoClientPercent > 100 {
+		return errors.New("a number of tills cannot be negative, and the shares of taps and of the Go client are from 0 to 100 percent")
 	}
 	for _, f := range p.Scenario.Faults {
 		switch {

@@ -234,7 +234,7 @@ func (s *Step) offer(ctx context.Context, i int, part Part, start func(context.C
 		KeyMix:  devnet.KeyMix(s.Plan.Scenario.P256Percent),
 		Network: s.network.Genesis.Network, Validators: bench.Endpoints(s.network.Validators), Readers: bench.Endpoints(s.network.Readers),
 		Schedule: s.schedule, Map: s.Plan.Scenario.Map, Balance: chain.Amount(s.Plan.Scenario.Balance), Clients: s.Plan.Clients,
-		Sliced: bench.SlicedEndpoints(s.network.Sliced), TapPercent: s.Plan.TapPercent, Tills: s.Plan.Tills, SampleWaits: true,
+		Sliced: bench.SlicedEndpoints(s.network.Sliced), GoClientPercent: s.Plan.GoClientPercent, TapPercent: s.Plan.TapPercent, Tills: s.Plan.Tills, SampleWaits: true,
 		Region: part.Site, Part: part.Part, Parts: part.Parts, Start: start, History: file, Progress: s.Progress,
 	}
 	if s.network.Emulates() {
