@@ -15,12 +15,12 @@ import (
 )
 
 // noteConflict takes what the subscription has yielded, and what the client knew before that.
-// A conflict lasts until a current node locks more on top of what the index holds.
+// A conflict lasts until a current node locks more on top of what the index holds, and no node is halted on a fork.
 func (f *follower) noteConflict(ctx context.Context, known *chain.Network, event *api.Event, err error) error {
 	switch {
 	case errors.Is(err, client.ErrConflict):
 		return f.beginConflict(ctx, database.Conflict{Restart: lastRestart(f.nodes.Load().Network())})
-	case event.Stale && !event.Late || event.Type != api.EventLocked || !f.Health().Conflict:
+	case event.Stale && !event.Late || event.Type != api.EventLocked || !f.Health().Conflict || f.freshness.hearsOfFork():
 		return nil
 	}
 	return f.changeConflict(ctx, func(c database.Conflict) database.Conflict {
@@ -31,14 +31,15 @@ func (f *follower) noteConflict(ctx context.Context, known *chain.Network, event
 	})
 }
 
-// watchRestarts finds a conflict in the proof of a forced restart that the rows are from before, until the context ends.
+// watchConflicts finds one in a node's halt on a fork, or in the proof of a forced restart that the rows are from before, until the context ends.
 // The restarted chain may be too short to contradict them, or its nodes may lack the hashes.
-func (f *follower) watchRestarts(ctx context.Context, nodes *client.Client) {
+func (f *follower) watchConflicts(ctx context.Context, nodes *client.Client) {
 	for wait.For(ctx, pollInterval) {
 		network, progress := nodes.Network(), f.Health().Progress
 		restart := progress.RestartAhead(network)
 		// Rows of an unknown epoch may be from after the restart. A current node soon shows that, by carrying on from them.
-		if restart != nil && restart.Base.Seq < progress.Locked && (progress.Epoch != database.UnknownEpoch || f.freshness.isInDoubt()) {
+		undone := restart != nil && restart.Base.Seq < progress.Locked && (progress.Epoch != database.UnknownEpoch || f.freshness.isInDoubt())
+		if undone || f.freshness.hearsOfFork() {
 			_ = f.beginConflict(ctx, database.Conflict{Restart: lastRestart(network)}) // It holds even if the database fails, and is saved later.
 			wait.For(ctx, retryPause)
 		}

@@ -84,6 +84,29 @@ func TestAnIndexWhoseChainWasUndoneAnswersNothingAboutMoney(t *testing.T) {
 	})
 }
 
+func TestAnIndexAnswersNothingAboutMoneyWhileOneOfItsNodesHasHaltedOnAFork(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := newFixture(t, "sqlite", memnet.New())
+		f.node.Finalize()
+		theirs, paid := f.otherSide(), f.Purchase(0, 1, 100)
+		seq := f.node.Finalize(paid).Header.Seq
+		halting := f.otherSide()
+		s := f.start(following(f.node, halting)).catchUp()
+		theirs.Finalize()
+		first, _ := halting.Forks().Prove(seq)
+		second, _ := theirs.Forks().Prove(seq)
+		if err := halting.Forks().Record(&chain.Fork{First: *first, Second: *second}); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(time.Second)
+		for range 20 { // The other node has not heard of it.
+			f.node.Finalize()
+			time.Sleep(chain.PartialInterval / 3)
+			s.expectConflict(paid)
+		}
+	})
+}
+
 // The restarted chain could take hours to grow as long as the one that it undid.
 func TestAnIndexLearnsAtOnceThatARestartUndidItsChain(t *testing.T) {
 	onSQLite(t, func(t *testing.T, f *fixture) {

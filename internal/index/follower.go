@@ -137,7 +137,7 @@ func (f *follower) run(ctx context.Context) error {
 	for node, url := range f.config.Nodes.URLs {
 		watchers.Go(func() { f.freshness.watch(ctx, nodes, node, redact.URL(url)) })
 	}
-	watchers.Go(func() { f.watchRestarts(ctx, nodes) })
+	watchers.Go(func() { f.watchConflicts(ctx, nodes) })
 	return f.persist(ctx, func(ctx context.Context) error {
 		for {
 			if err := f.follow(ctx, nodes); !errors.Is(err, errOldSubscription) {

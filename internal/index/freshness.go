@@ -91,6 +91,8 @@ type freshness struct {
 	revocations uint64
 	// failures says, by URL, why each node was last left. It is nil for one that has been subscribed to since.
 	failures map[string]error
+	// forked has the nodes whose latest status says that they have halted on a fork.
+	forked map[int]bool
 	// unheard is why the latest question about how far a node has got had no answer.
 	unheard error
 }
@@ -216,6 +218,25 @@ func (f *freshness) confirm(network *chain.Network, silences uint64) {
 			f.confirmed, f.unconfirmed = network, false
 		}
 	})
+}
+
+func (f *freshness) noteFork(node int, halted bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if !halted {
+		delete(f.forked, node)
+	} else if f.forked == nil {
+		f.forked = map[int]bool{node: true}
+	} else {
+		f.forked[node] = true
+	}
+}
+
+// hearsOfFork reports whether any node has halted on a fork. Nobody knows yet which side will be kept.
+func (f *freshness) hearsOfFork() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return len(f.forked) > 0
 }
 
 // noteNode notes that a node has been subscribed to, or why it was left.
@@ -362,7 +383,9 @@ func (f *freshness) watch(ctx context.Context, nodes *client.Client, node int, n
 		questions.TryGo(func() error {
 			asked := steadyNow()
 			status, err := nodes.StatusOf(ctx, node)
-			roundTrip.Store(int64(steadyNow().Sub(asked)))
+			if roundTrip.Store(int64(steadyNow().Sub(asked))); err == nil {
+				f.noteFork(node, status.Fork != 0)
+			}
 			// A pause would make the index stale, so it is the balances that give way to a token's rate.
 			limited := f.ration.note(err, pollIntervalAt(time.Duration(roundTrip.Load())))
 			if failed.Store(err != nil && !limited); err == nil && status.AsOf.Stale {

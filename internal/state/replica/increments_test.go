@@ -169,6 +169,33 @@ func TestADamagedIncrementCostsOnlyAReplay(t *testing.T) {
 	}
 }
 
+func TestAStartFromIncrementsServesNoCheckpointWhoseHeadIsDamaged(t *testing.T) {
+	n := newBusyNode(t)
+	n.grow(29)
+	n.restart()
+	sound := n.Disk
+	latest, _, _ := n.Snapshots.Snapshot()
+	files, _ := n.Store.Checkpoints()
+	data, _ := n.Store.ReadCheckpoint(latest, 0, files[len(files)-1].Size)
+	for at := 0; at < len(data); at += 1 + at/8 {
+		flipped := slices.Clone(data)
+		flipped[len(data)-1-at] ^= 1 << (at % 8)
+		n.Disk = sound.Clone()
+		if err := store.New(n.Disk).WriteCheckpoint(latest, store.Bytes(flipped)); err != nil {
+			t.Fatal(err)
+		}
+		n.Store = store.New(n.Disk)
+		var err error
+		if n.Writer, err = replica.Open(n.network.Genesis, n.Store, n.Options); err != nil {
+			t.Fatal(err)
+		} else if _, served := n.LatestSnapshot(); served == nil {
+			continue
+		} else if err := n.network.NewNode(replica.Options{}).RestoreFrom(n.Node); err != nil {
+			t.Fatalf("with a bit flipped %d bytes from its end, it serves a checkpoint that gives: %v", at, err)
+		}
+	}
+}
+
 func TestIncrementsOfAnotherBranchAreNotUsed(t *testing.T) {
 	n := newBusyNode(t)
 	n.grow(3)

@@ -51,18 +51,23 @@ var errCheckpointsGone = errors.New("the checkpoints' files are gone")
 func (r *Writer) startAtLatest(files []store.Checkpoint) (started bool, damage error) {
 	var saved []*savedSnapshot
 	for _, file := range slices.DeleteFunc(files, func(c store.Checkpoint) bool { return c.Seq > r.indexed }) {
-		if s, err := r.Snapshots.readTrailer(file); err == nil {
+		s, err := r.Snapshots.readTrailer(file)
+		if err == nil {
+			// Any of them may come to be served, though none is loaded.
+			_, err = r.Snapshots.verifyStored(s.snapshotHead)
+			s.spoilt.Store(err != nil)
 			saved = append(saved, s)
-		} else {
-			damage = err
 		}
+		damage = cmp.Or(err, damage)
 	}
 	r.Snapshots.saved.Store(&saved)
 	if _, last, ok := r.store.Bounds(store.Addresses); ok {
 		r.Snapshots.held.Store(uint32(last) + 1)
 	}
 	for _, s := range slices.Backward(saved) {
-		if r.startAtIncrements(s) {
+		if s.spoilt.Load() {
+			continue
+		} else if r.startAtIncrements(s) {
 			return true, nil
 		}
 		loaded, backlog, err := r.Snapshots.loadSaved(s)
