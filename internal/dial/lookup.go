@@ -35,55 +35,47 @@ type resolver struct {
 	ask func(ctx context.Context, host string) ([]string, error)
 
 	mu      sync.Mutex
-	answers map[string]*answer
+	answers map[string]answer
 }
 
 type answer struct {
-	// ready is closed once the rest is set.
-	ready chan struct{}
 	ips   []string
 	err   error
+	until time.Time
 }
 
 func (r *resolver) lookup(ctx context.Context, host string) ([]string, error) {
-	a := r.join(host)
+	r.mu.Lock()
+	kept := r.answers[host]
+	r.mu.Unlock()
+	if time.Now().Before(kept.until) {
+		return kept.ips, kept.err
+	}
+	fresh := make(chan answer, 1)
+	go func() { fresh <- r.fetch(host) }()
 	select {
-	case <-a.ready:
+	case a := <-fresh:
 		return a.ips, a.err
 	case <-ctx.Done():
 		return nil, &net.DNSError{UnwrapErr: ctx.Err(), Err: "no answer yet", Name: host, IsTimeout: true}
 	}
 }
 
-func (r *resolver) join(host string) *answer {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.answers == nil {
-		r.answers = map[string]*answer{}
-	}
-	if r.answers[host] == nil {
-		r.answers[host] = &answer{ready: make(chan struct{})}
-		go r.fill(r.answers[host], host)
-	}
-	return r.answers[host]
-}
-
-func (r *resolver) fill(a *answer, host string) {
+func (r *resolver) fetch(host string) answer {
 	ctx, cancel := context.WithTimeout(context.Background(), lookupPatience)
 	defer cancel()
-	began := time.Now()
+	began, keep := time.Now(), shortestKeep
 	ips, err := r.ask(ctx, host)
-	a.ips, a.err = interleave(ips), err
-	close(a.ready)
-	keep := shortestKeep
 	if err == nil {
 		keep = min(max(keepFactor*time.Since(began), shortestKeep), longestKeep)
 	}
-	time.AfterFunc(keep, func() {
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		delete(r.answers, host)
-	})
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.answers == nil || len(r.answers) >= mostRemembered {
+		r.answers = map[string]answer{}
+	}
+	r.answers[host] = answer{interleave(ips), err, time.Now().Add(keep)}
+	return r.answers[host]
 }
 
 // interleave takes the families in turn, so that dead addresses of one cost the other a single head start (RFC 8305, section 4).

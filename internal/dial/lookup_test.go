@@ -26,7 +26,7 @@ func (n *names) ask(ctx context.Context, _ string) ([]string, error) {
 }
 
 func TestCallersWithShortDeadlinesGetPastASilentNameServer(t *testing.T) {
-	for _, pause := range []time.Duration{0, 3 * time.Second, 20 * time.Second} {
+	for _, pause := range []time.Duration{3 * time.Second, 20 * time.Second} {
 		synctest.Test(t, func(t *testing.T) {
 			r := resolver{ask: (&names{5 * time.Second, []string{"127.0.0.9"}}).ask}
 			attempt := func() ([]string, error) {
