@@ -11,6 +11,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: co
 ## Consensus
 
 - **Open:** [What recovery still cannot do](limits-of-recovery.md). What recovery cannot do, the cures that were built, and how they failed.
+- **Open:** [Signing the order to resume](signing-the-order.md). A cold start needs the word of something that outlives the hosts: the operators' keys, or for a first start a memory that is older than the chain.
 - [A region comes back](a-region-comes-back.md). History and the read nodes' stream cross a thin link once. What fills the link after that is the region's shops.
 - [Clients and indexes at the end of a chain](adopting-a-successor.md). Clients poll for nothing, stop at a signed end, and go on only when the successor is named. An index counts on through both chains.
 - [Anchors](anchors.md). A small synced record outside every image proves a disk after a power cut. One table says what a validator may then do.
@@ -47,7 +48,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: co
 ## State
 
 - **Open:** [Proofs of absence](proofs-of-absence.md). Each closed second and the paid links are tries of fingerprints under the state root, so one page proves a no.
-- **Open:** [What version 6 needs](version-6.md). The rules that would make a freeze, a stop and a key's limits bind a validator that lies, and what each breaks. Not built.
+- **Open:** [Version 6](version-6.md). Five rules that make a freeze, a stop and a key's limits bind a validator that lies. No format changes, so the clients of version 5 stay.
 - [Account keys](account-keys.md). A payment without authority is void, the header commits to signers, and only what gives authority names a version.
 - [Administrative acts travel as payments](administrative-acts.md). An act travels as a payment and names the version that it changes; a reserve bounds new accounts.
 - [Dropping bodies, archives, and verifying a range](archives.md). Validators may drop signed payments, a read node can keep them, and `verify` starts from ledgers that are kept along the way.
@@ -76,7 +77,6 @@ A new entry begins with its title, an empty line, and a line such as `> Area: co
 
 ## Clients
 
-- **Open:** [Capping refunds](capping-refunds.md). The ledger keeps a few Merkle roots for each shop, and each refund brings its payment and its tally.
 - **Open:** [A new process's first tap](first-tap.md). A node answers a new client's first calls before they arrive, and a payment can go with the upgrade.
 - **Open:** [Telling a slow subscriber that its events are old](slow-subscribers.md). The node marks events that wait to leave its host, and the libraries mark all that are two seconds old.
 - **Open:** [Ten million tills](tills.md). Handshakes take turns, and busy accounts get their receipts in binary. 400 read nodes miss 300 ms.
@@ -85,6 +85,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: co
 - [Leaving a connection that is backed up](backed-up-connections.md). A client bounds the sends that queue on one connection, and takes the rest to another validator.
 - [Books for 50,000 merchants](books.md). Balances are worked back from a node's, and a background task adds up flows between sets of groups.
 - ["I cannot know" is not "no"](cannot-know-is-not-no.md). A refusal of one send has no scope, and a node without history asks before it says `null`.
+- [Capping refunds](capping-refunds.md). The ledger keeps a few Merkle roots for each shop, and each refund brings its payment and its tally.
 - [Which clock sets a purchase's expiry](client-clock.md). Expiries follow the chain's time, whatever the device's clocks do.
 - [What a client takes on trust](client-trust.md). What a client proves, and what it takes on trust.
 - [A compact encoding for sends](compact-sends.md). A binary encoding cuts a send to a third, and its answer to a few bytes.
@@ -143,6 +144,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: co
 
 - **Open:** [Backing off a thin link](backing-off-a-thin-link.md). Validators behind a thin link ask for no sub-blocks, its read nodes keep to one stream, and its shops come home.
 - **Open:** [What a real client costs beside the load's wallets](cost-of-a-proof.md). Questions and proofs in binary, each anchor once for a connection, a crowd's absences together, and a line for purchases without room.
+- **Open:** [Lag holds a payment](lag-holds-a-payment.md). A node denies a payment only by a state that is provably no older than the send. Until it has one, the payment waits.
 - **Open:** [Mending the brakes](mending-the-brakes.md). Crowds after a halt or a rush are spread and paced. Small MTUs and floods of questions get fewer payments refused. For longer routes and slow syncs that is unproven.
 - **Open:** [No node stays behind: the tables before and after](no-node-stays-behind.md). Forty validators on shared hosts, in three sittings. Retail keeps 300 ms at 100,000 a second where no host loses much over a third of its time, and not at 150,000.
 - **Open:** [Refusals and lost replies on slow hosts](refusals-on-slow-hosts.md). A slow validator's own backlog does not shut its window. A wallet hears of a forwarded send before it gives its node up.

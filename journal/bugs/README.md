@@ -10,11 +10,9 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 
 ## Finality
 
-- **Open:** [`resume --first` began a chain again, however old it was](first-start-never-expires.md).
 - **Open:** [A fork halted only the side that had been restarted](fork-with-a-restart-halts-only-one-side.md).
 - **Open:** [Two procedures of the manual ended sealing for good](procedures-end-sealing.md).
 - **Open:** [A second successor could be signed](two-successors-double-the-money.md).
-- **Open:** [A wrong epoch in `resume` begins a second chain](wrong-epoch-begins-a-second-chain.md).
 - [An abandoned archive took its branch back from its bucket](abandoned-archive-refills-its-branch.md).
 - [After a restart, subscribers and the index were told that undone payments were final](abandoned-rows-become-final.md).
 - [An abandoned node could not be read if the chosen side had an epoch with its number](abandoned-side-with-the-same-epoch-number-cannot-be-read.md).
@@ -47,6 +45,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [One piece of evidence that failed hid the rest from a read node](false-evidence-hides-the-rest.md).
 - [`resume` went on from less than a running read node held](first-begins-a-second-chain.md).
 - [A record that was left on a validator's first host revived the removed half](first-hosts-record-rejoins-the-removed.md).
+- [`resume --first` began a chain again, however old it was](first-start-never-expires.md).
 - [Any change of validators kept one side of a fork from halting](fork-halts-only-the-side-that-did-not-change.md).
 - [A fork halted nobody if both sides had changed their validators](fork-unnoticed-after-changes-on-both-sides.md).
 - [Nobody reported a fork whose shorter side had been removed on the other](fork-unnoticed-if-the-shorter-side-was-removed.md).
@@ -149,6 +148,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [A record that could not be written revived the removed half](unwritten-record-rejoins-the-removed.md).
 - [A record that could not be written vouched for a backup of an ended epoch](unwritten-record-vouches-for-a-backup.md).
 - [A rule that spared a wait for newcomers let two chains run](watcher-carries-on-old-epoch.md).
+- [A wrong epoch in `resume` begins a second chain](wrong-epoch-begins-a-second-chain.md).
 
 ## Halts
 
@@ -308,6 +308,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [A validator counted as the holder of blocks that it was about to prune](holder-counts-what-it-is-about-to-prune.md).
 - [An archive that hung made a new disk fetch one answer every 30 s](hung-archive-slows-a-new-disk.md).
 - [A hung store held up recent history](hung-store-holds-up-recent-history.md).
+- [A start from increments served a checkpoint whose head was damaged](increments-hid-a-damaged-checkpoint.md).
 - [An archive that was killed lost blocks which it had called final](killed-archive-loses-final-blocks.md).
 - [A bad sector in the database stops a node again and again](known-bad-sector-in-a-table.md).
 - [A removal relied on a holder whose damage had not been read yet](known-new-damage-counts-as-held.md).
@@ -399,14 +400,12 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 
 ## Ledger
 
-- **Open:** [A hold with a late deadline wrote no fence](holds-late-deadline-writes-no-fence.md).
-- **Open:** [Records tied up money beyond a freeze, or a key's rights](records-tie-up-money-beyond-a-freeze-or-a-key.md).
-- **Open:** [A stopped account's key changed homes](stopped-accounts-key-changes-homes.md).
 - [A request is paid twice across the switch to version 3](a-request-is-paid-twice-across-the-switch.md).
 - [A revocation made an earlier authorization good](authorization-for-a-version-to-come.md).
 - [A held-up authorization undid a revocation](held-up-authorization-undoes-a-revocation.md).
 - [A removal that was held up took the next guardian](held-up-removal-takes-the-next-guardian.md).
 - [A hold was placed that could not be captured](hold-for-a-frozen-part-is-placed.md).
+- [A hold with a late deadline wrote no fence](holds-late-deadline-writes-no-fence.md).
 - [A key outlived the stolen key that had added it](key-outlives-the-key-that-added-it.md).
 - [A key that could only refund paid anybody any amount](known-refund-key-pays-anybody.md).
 - [A refund built by hand exceeded its payment](known-refunds-exceed-the-payment.md).
@@ -415,11 +414,14 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [A small mandate tied up a whole balance](mandate-ties-up-the-whole-balance.md).
 - [One key's mandates shared their nonces](mandates-share-their-nonces.md).
 - [Seven currencies got no smallest unit](new-currencies-had-no-unit.md).
+- [Records tied up money beyond a freeze, or a key's rights](records-tie-up-money-beyond-a-freeze-or-a-key.md).
 - [A guardian's recovery fell due in a halt](recovery-falls-due-in-a-halt.md).
 - [Repeating a guardian's removal put it off](repeat-puts-off-a-guardians-removal.md).
 - [A revoked key's guardian took the account](revoked-keys-guardian-takes-the-account.md).
 - [After 64 rotations of the owner key, no manager could add a key](rotations-disable-every-manager-key.md).
 - [A thief's rotations pushed the stolen key out of an origin](rotations-let-a-thiefs-keys-stay.md).
+- [A stopped account's key changed homes](stopped-accounts-key-changes-homes.md).
+- [A refund key gave a sale from before version 5 back twice](uncounted-sale-goes-back-twice.md).
 - [A seizure that named no payment let it go back twice](unnamed-seizure-lets-a-payment-go-back-twice.md).
 - [A stolen key that had revoked itself left the thief a key and a guardian](vanished-key-leaves-grandchildren.md).
 
@@ -492,6 +494,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [Bytes that one node refuses can execute through another](known-repeat-is-refused-by-a-node-that-cannot-know.md).
 - [A node that has just loaded a snapshot calls a final transfer unknown](known-transfer-outside-the-history-is-null.md).
 - [Two submissions of one act both claimed to have made it take effect](known-two-submits-both-took-effect.md).
+- [A node that lagged denied a key that had just been added](lag-denied-a-new-key.md).
 - [A stream that ran 20 s behind its node was not marked stale](lagging-stream-called-current.md).
 - [Six smaller faults in what a node answers, found by reading](leads-in-the-api.md).
 - [Logins went by a replaced certificate](logins-go-by-the-replaced-certificate.md).
@@ -811,6 +814,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [After an adoption, `hold.expired` came again with its old id and other figures](hold-expired-keeps-its-id-with-other-figures.md).
 - [A hung disk kept a conflict out of a healthy database](hung-folder-keeps-a-conflict-from-the-database.md).
 - [After the chain was resumed from backups, the index announced payments that were undone](index-announces-what-disk-trust-undid.md).
+- [An index went on saying 'paid' after its nodes had halted on a fork](index-answered-beside-a-halted-node.md).
 - [`index-drop` changed a database of another version](index-drop-ignores-the-schema.md).
 - [An index that ended while its database was down forgot its conflict](index-forgets-a-conflict-that-its-database-refused.md).
 - [An index forgot its conflict at a start](index-forgets-its-conflict-at-a-start.md).
@@ -1004,6 +1008,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [A lane that the proposer did not hear accepted every payment, and all were dropped](lane-unheard-by-proposer-drops-all.md).
 - [One validator's longer freeze dropped accepted payments](late-freeze-drops-accepted-payments.md).
 - [A longer route made lanes refuse even a light load](longer-route-refuses-a-light-load.md).
+- [A node that was new, or catching up, replayed half a minute at its start](new-node-replayed-all.md).
 - [One link that loses large packets makes two sound validators stale, and closes their lanes](one-link-losing-large-packets-closes-lanes.md).
 - [One burst made a lane refuse half of its payments for good](overdue-lane-refuses-for-ever.md).
 - [Overloaded validators admitted more while the chain was most of a second behind](overloaded-chain-falls-behind.md).
