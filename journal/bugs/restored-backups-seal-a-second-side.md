@@ -10,7 +10,7 @@
 
 **Fix.** The note is kept, and marked as partial. It no longer makes the validator sure, and still keeps it from a rival of what it names.
 
-**Left open.** Beside a dead validator, a restored one pauses sealing, as one on a new host does. To trust a backup's note would cure that. But a validator that returns to its former host on a backup would then trust an outdated note.
+**Left open.** Beside a dead validator, a restored one pauses sealing, as one on a new host does. To trust a backup's note would cure that. But a validator that returns to its former host on a backup would then trust an outdated note. So only [some backups](a-backup-cost-the-note.md) keep it.
 
 **Cost.** One byte in the note.
 

@@ -114,6 +114,20 @@ func (k *markerKeeper) open(data string, chainID chain.Hash, seat chain.Validato
 	return k.marker.read(k.startedAt, k.clock.Uptime())
 }
 
+// lastMarker returns what the last process in our seat has left on this host since it booted, however old, or nil.
+func (n *node) lastMarker() *consensus.Predecessor {
+	seat, seated := n.daemon.Replica.Network().SeatOf(n.Key.Public())
+	if !seated || n.RuntimeDir == "" {
+		return nil
+	}
+	marker, err := openMarkerFile(n.RuntimeDir, n.Genesis.Network.ID, seat)
+	if err != nil {
+		return nil
+	}
+	defer marker.file.Close()
+	return marker.read(0, 0)
+}
+
 // save records that the disk is synced up to the ticket. Until it has returned, nothing that the ticket covers may be sent.
 func (k *markerKeeper) save(ticket chainlog.Ticket, view consensus.View, steady time.Duration) error {
 	marker := k.marker

@@ -22,7 +22,7 @@ func (n *node) recollect() (err error) {
 	if err := n.checkAnchorSetting(disk); err != nil {
 		return err
 	}
-	memory := signstate.Memory{State: signstate.State{Locked: n.progress.read().Locked, Note: notes.read()}, Retired: isRetired(n.Data)}
+	memory := signstate.Memory{State: signstate.State{Locked: n.progress.read().Locked, Note: notes.read()}, Retired: n.mayHaveMoved()}
 	rights, _ := memory.Judge(disk, network, n.Key.Public())
 	memory.Note = cmp.Or(memory.Note, inheritedNote(notes.path, &replica.Locked().Header, memory.Locked > 0 && !rights.Vote.Lost()))
 	if n.anchor != nil {
@@ -35,11 +35,14 @@ func (n *node) recollect() (err error) {
 	}
 	memory.Note = rights.Limit(memory.Note)
 	if n.recalled = (recollection{memory.State, rights}); n.anchor != nil {
-		return n.leaveRecords()
-	}
-	if err := notes.write(memory.Note, true); err != nil {
+		if err := n.leaveRecords(); err != nil {
+			return err
+		}
+	} else if err := notes.write(memory.Note, true); err != nil {
 		n.Log.Warn(cannotNote, "error", err)
+		return nil
 	}
+	n.keepTenure(memory.Retired)
 	return nil
 }
 

@@ -19,7 +19,7 @@ import (
 const (
 	// orderFile asks a waiting validator to resume the chain. It replies in answerFile.
 	orderFile, answerFile = "resume-requested", "resume-answered"
-	// retiredFile says that the validator may have run on another host since it last ran here.
+	// retiredFile says that the validator may have run on another host since it last ran here, unless it names the present tenure.
 	retiredFile = "retired"
 )
 
@@ -33,7 +33,12 @@ const (
 
 // RetireDisk marks a stopped validator's data folder as no longer current, before its key moves to another host.
 func RetireDisk(data string) error {
-	return store.WhileClosed(data, func() error { return os.WriteFile(filepath.Join(data, retiredFile), nil, 0o644) })
+	return store.WhileClosed(data, func() error {
+		if err := endTenure(data); err != nil {
+			return err
+		}
+		return os.WriteFile(filepath.Join(data, retiredFile), nil, 0o644)
+	})
 }
 
 func isRetired(data string) bool {

@@ -12,6 +12,7 @@ import (
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/node/anchor"
 	"kestrel/internal/protocol/recovery"
+	"kestrel/internal/protocol/seal"
 )
 
 // newSealingHosts returns validators that have sealed a block. Without anchors they keep their notes in record-dir.
@@ -156,4 +157,44 @@ func TestNoSecondNoteIsGivenUpWhileAValidatorCannotPledge(t *testing.T) {
 		n.stop(1)
 		n.check(n.retire(1))
 	})
+}
+
+// Of three validators, none could be vouched for.
+func TestABackupCostsANoteOnlyIfItsKeyMayHaveBeenElsewhere(t *testing.T) {
+	for name, test := range map[string]struct {
+		since func(n *network, backup string)
+		seals bool
+	}{
+		"nothing has happened since": {func(*network, string) {}, true},
+		"the disk has been retired":  {func(n *network, _ string) { n.check(RetireDisk(n.members[0].dir)) }, false},
+		"the backup has been":        {func(n *network, backup string) { n.check(RetireDisk(backup)) }, false},
+		"the host has been down":     {func(n *network, _ string) { n.check(os.RemoveAll(n.members[0].runtimeDir)) }, false},
+		"an empty disk follows a retired one": {func(n *network, backup string) {
+			n.check(errors.Join(RetireDisk(n.members[0].dir), os.RemoveAll(backup)))
+		}, false},
+		"it is from another host": {func(n *network, backup string) {
+			n.check(errors.Join(os.RemoveAll(backup), n.refusal(0, func(c *Config) { c.RecordPrefix = filepath.Join(n.t.TempDir(), "key") })))
+			must(Backup(n.t.Context(), n.members[0].dir, backup, 0))
+		}, false},
+	} {
+		memnet.Run(t, name, func(t *testing.T) {
+			n := newSealingHosts(t, 3, false)
+			backup := n.members[0].dir + "-backup"
+			must(Backup(t.Context(), n.members[0].dir, backup, 0))
+			n.expectSealed(n.members[0].url)
+			n.stop(0)
+			test.since(n, backup)
+			n.members[0].dir = backup
+			n.start(0)
+			n.pay(0, 0)
+			var config Config
+			n.adjust[0](0, &config)
+			if note := (&recordFile[seal.Note]{path: recordPath(config.RecordPrefix, n.Genesis.Network.ID, "pledged")}).read(); note.Partial == test.seals {
+				t.Fatalf("the note is %+v", note)
+			}
+			if test.seals {
+				n.expectSealed(n.members[0].url)
+			}
+		})
+	}
 }
