@@ -53,6 +53,8 @@ type nodeFlags struct {
 	memoryFlags
 	// Each plugin is a NodePlugin.
 	kong.Plugins
+	// checkFolders is optional.
+	checkFolders func() error
 }
 
 // lastingErrors are those that starting the node again cannot cure.
@@ -70,12 +72,25 @@ func (f *nodeFlags) run(ctx context.Context, retain time.Duration, node nodeFunc
 }
 
 // runOn is run with a way to load the genesis.
-func (f *nodeFlags) runOn(ctx context.Context, load func(dir string) (*genesis.Genesis, error), retain time.Duration, node nodeFunc) (err error) {
+func (f *nodeFlags) runOn(ctx context.Context, load func(dir string) (*genesis.Genesis, error), retain time.Duration, node nodeFunc) error {
 	log, queue := openLog(os.Stderr, f.LogFormat, f.LogLevel)
 	defer queue.Flush()
-	s := daemon.Settings{Data: f.Data, Retain: retain, RelayTo: f.RelayTo, Limits: f.Limits, Log: log, Loaded: f.takeReserve}
-	files := &reloadedFiles{log: log, settingUp: isUnused(f.Data)}
-	s.Collectors = append(s.Collectors, queue.Collector(), files.collector())
+	started := make(chan struct{})
+	s := daemon.Settings{Data: f.Data, Retain: retain, RelayTo: f.RelayTo, Limits: f.Limits, Log: log}
+	s.Collectors, s.Loaded = append(s.Collectors, queue.Collector()), func() { close(started); f.takeReserve() }
+	watch := daemon.VolumeWatch{Log: log, Probe: daemon.TouchFolder(f.Data), Started: started}
+	return watch.Run(ctx, func() error { return f.serve(ctx, s, load, node) })
+}
+
+// serve is all of a node's work that may touch its data folder.
+func (f *nodeFlags) serve(ctx context.Context, s daemon.Settings, load func(dir string) (*genesis.Genesis, error), node nodeFunc) (err error) {
+	if f.checkFolders != nil {
+		if err := f.checkFolders(); err != nil {
+			return exitError{err, exitSettings}
+		}
+	}
+	files := &reloadedFiles{log: s.Log, settingUp: isUnused(f.Data)}
+	s.Collectors = append(s.Collectors, files.collector())
 	if err := errors.Join(f.Limits.Check(), checkAddresses("--metrics-listen", f.MetricsListen), checkAddresses("--debug-listen", f.DebugListen)); err != nil {
 		return wrongSettings(err)
 	}

@@ -35,7 +35,6 @@ func (c *slicedCommand) Run(ctx context.Context) error {
 		if err := c.manageHeap(ctx, 0, false, 100); err != nil {
 			return err
 		}
-		c.takeReserve() // It has no ledger to load.
 	}
 	trust, err := c.trust()
 	if err != nil {

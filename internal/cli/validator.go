@@ -68,11 +68,14 @@ func (c *validatorCommand) Run(ctx context.Context) error {
 		return wrongSettings(err)
 	}
 	recordDir := cmp.Or(c.RecordDir, filepath.Dir(c.Key))
-	if err := errors.Join(checkOutside("--record-dir", recordDir, c.Data), checkOutside("--runtime-dir", cmp.Or(c.RuntimeDir, validator.DefaultRuntimeDir()), c.Data)); err != nil {
-		return exitError{err, exitSettings}
-	}
-	if err := checkWritable(recordDir); err != nil && c.Anchor == "" {
-		return exitError{fmt.Errorf("this validator cannot note how far it has locked, so set --record-dir to a lasting folder that it can write: %w", err), exitSettings}
+	c.checkFolders = func() error {
+		if err := errors.Join(checkOutside("--record-dir", recordDir, c.Data), checkOutside("--runtime-dir", cmp.Or(c.RuntimeDir, validator.DefaultRuntimeDir()), c.Data)); err != nil {
+			return err
+		}
+		if err := checkWritable(recordDir); err != nil && c.Anchor == "" {
+			return fmt.Errorf("this validator cannot note how far it has locked, so set --record-dir to a lasting folder that it can write: %w", err)
+		}
+		return nil
 	}
 	return c.run(ctx, c.Retain, func(ctx context.Context, s daemon.Settings, files *reloadedFiles) error {
 		credentials, err := c.credentials(files)

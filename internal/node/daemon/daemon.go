@@ -47,7 +47,7 @@ type Settings struct {
 	Bucket bucket.Bucket
 	// Refill, if not nil, is called before the folder is opened, and may fill one that is empty.
 	Refill func() error
-	// Loaded, if not nil, is called once the ledger has been.
+	// Loaded, if not nil, is called once, when the data folder has been.
 	Loaded func()
 	// Listener serves the API and the relay stream. The node closes it.
 	Listener net.Listener

@@ -63,6 +63,9 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
+	if config.Loaded != nil {
+		config.Loaded()
+	}
 	shell := daemon.NewShell(config.Settings, disk, held.Chain)
 	group, ctx := errgroup.WithContext(ctx)
 	n := newNode(ctx, &config, disk, held, shell.Metrics)
