@@ -75,6 +75,22 @@ A validator without its note signs once a supermajority has pledged without it. 
 
 Blocks stay final meanwhile, and the next seal covers them all.
 
+## What else no rule can tell
+
+Each row has two histories in which the program holds and hears the same. It must go on in the first, or a chain would end for an ordinary fault.
+
+| limit | harmless | harmful |
+|---|---|---|
+| A successor lacks final payments | The lost disks held what the survivor does. | They had locked more, of which no byte is left. |
+| An anchor is restored or copied | A host and its anchor lose power at some moment. | Both run on, and go back to images of that moment. Only peers that saw the later votes differ, and they may be cut off. A counter in hardware would be another anchor, with the same assumption. |
+| An ended chain runs on out of reach | Its majority is dead, and the operators end it. | It is only cut off, with its clients. To them that is a chain whose minority has died, which must go on. A lease from the operators would stop every chain whose offline keys are late. |
+| A needed newcomer of `--allow-halt` never runs | It has never run, so the former validators could go on. | It has run behind a cut, and locked blocks with some whose disks are lost. The lane refuses such a change, and the flag is the operators' choice to skip that. |
+| A validator fails between a lane's check and the epoch's end | It signs the handover a moment later. | It dies in that moment. It cannot sign earlier, since the handover names the epoch's last block, and promises to pledge nothing after it. |
+| A bad sector stops a validator whose vote is needed | The sector held nothing that matters. | It held the only copy of a locked block. So this one stops in both. |
+
+Two partitions of one disk pass for two volumes. Linux could show that for plain partitions, but not what a hypervisor or a storage array puts into one snapshot, so we added no such check.
+An anchor on tmpfs cannot go back in time, but is lost at a reboot. It is logged and not refused, since rehearsals without root have no other second file system.
+
 ## Seeds for which the simulator was changed
 
 [Eight seeds](checking-recovery.md) once failed, and the simulator now avoids their cases. Those that were not its own mistakes each have a test:

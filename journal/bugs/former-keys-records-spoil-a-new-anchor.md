@@ -13,8 +13,9 @@
 - The records of 0.4.0 name no key, and were deleted too. They were all that stopped a mistaken `resume --first` after the disks were lost.
 - Once those were spared: a process takes up its next key without a start, and so wrote records under the former name. After the loss of its disk it deleted them, passed for a proven newcomer, and went on with a validator that was behind. That took no order.
 
-So a validator deletes no records. The chain could show that the key got its seat after all that they note. But the anchor is judged at the start, on an empty disk and perhaps before the act, so that would need a further stage of the anchor. We did not try it.
+**Fix.** A validator deletes no records. They name every key that their processes have held, also a next one, in bytes that earlier builds write as zeros. An anchor that was made with its key passes over only records that name keys, and none of its own.
+Records without names get those of the validator whose disk they bear out. Beside a lost disk they stay anybody's.
 
-**Left open.** It costs sealing, and no payment. The validator logs it, and the manual has the operator empty `record-dir` for a new key.
+**Cost.** None on a payment's path. Records that only an earlier release has touched still spoil a new anchor, which the validator logs.
 
-**Test.** `TestKnownIssueAFormerKeysRecordsSpoilANewcomersAnchor`, and `TestAnUnusedAnchorYieldsToTheRecordsOfAnyKey` for the failed fix, in `internal/node/validator`.
+**Test.** `TestAnUnusedAnchorYieldsToRecordsThatMayBeItsKeys` in `internal/node/validator`, whose rows include both failures above.

@@ -14,9 +14,9 @@
 **What failed.** We let the mark lapse once the host's note was whole again, believing that only a run without the anchor brings that about. But adopting an anchor makes only that host's note partial.
 An independent test of the fix moved a validator back to a former host, where it dropped the mark and voted without its anchor, in silence. That can undo a final payment, while the old bug only refuses a start, and says what to set. So the lapse is gone.
 
-**Fix.** The manual's way back deletes the mark with the anchor. The program is as before: an operator who leaves that step out still gets the refusal.
+**Fix.** The mark lapses only if the very process that wrote the disk last ran without an anchor, as its marker in the host's memory shows. A former host has no such marker. A reboot loses it too, so the manual's way back still deletes the mark.
 A folder that never had archives no longer gets that row. A row of its own would have changed the format.
 
 **Cost.** On a folder that never had archives, `prune-copies = 0` takes effect without `confirm-retain`.
 
-**Test.** `TestOnlyTheOperatorEndsTheNeedForAnAnchor` in `internal/node/validator`, and `TestOnlyAFolderThatHasHadArchivesAsksForThem` in `internal/node/daemon`.
+**Test.** `TestAValidatorThatHasGoneBackFromItsAnchorIsUpgradedAgain` and `TestOnlyTheOperatorEndsTheNeedForAnAnchor` in `internal/node/validator`, and `TestOnlyAFolderThatHasHadArchivesAsksForThem` in `internal/node/daemon`.

@@ -16,7 +16,7 @@ import (
 	"kestrel/internal/state/fsync"
 )
 
-// anchoredFile is in the data folder of a validator that has run with an anchor. If it ran without, the anchor would vouch for less than it has signed.
+// anchoredFile is in the data folder of a validator that has run with an anchor, and names the last such process. If it ran without, the anchor would vouch for less than it has signed.
 const anchoredFile = "anchored"
 
 // openAnchor returns nil if the validator has none. A missing one is no mistake in the settings, since its volume may be about to be mounted.
@@ -49,6 +49,9 @@ func (c *Config) openAnchor(ctx context.Context) (*anchor.Anchor, error) {
 		a.Close()
 		return nil, fmt.Errorf("%w: %w", daemon.ErrSettings, err)
 	}
+	if inMemory(c.Anchor) && !c.AnchorAnywhere {
+		c.Log.Error("the anchor is in the host's memory, and a reboot will lose it. Move it to a lasting volume: see 'Move a validator' in docs/anchors.md", "anchor", c.Anchor)
+	}
 	a.SyncDelay = c.AnchorDelay
 	return a, nil
 }
@@ -65,13 +68,14 @@ func (c *Config) awaitAnchor(ctx context.Context, work func() error) error {
 // checkAnchorSetting refuses to run without an anchor, unless the settings allow that or the validator has always done so.
 func (n *node) checkAnchorSetting(disk chainlog.Disk) error {
 	mark := filepath.Join(n.Data, anchoredFile)
-	_, err := os.Stat(mark)
-	switch had := err == nil; {
+	last, err := os.ReadFile(mark)
+	switch had, boot := !errors.Is(err, os.ErrNotExist), fmt.Append(nil, n.marker.boot); {
 	case n.anchor != nil && had:
+		_ = fsync.Replace(mark, boot) // A full disk must not keep it from starting.
 		return nil
 	case n.anchor != nil:
-		return fsync.Create(mark, nil)
-	case n.AllowNoAnchor:
+		return fsync.Create(mark, boot)
+	case n.AllowNoAnchor, had && string(last) != fmt.Sprint(disk.Written.Boot) && n.ranWithoutAnchor(disk):
 		return removeIfPresent(mark)
 	case had:
 		return fmt.Errorf("%w: this validator has run with an anchor, so set --anchor. To go on without, destroy the anchor and set --allow-no-anchor", daemon.ErrSettings)
@@ -84,13 +88,20 @@ func (n *node) checkAnchorSetting(disk chainlog.Disk) error {
 	return nil
 }
 
+// ranWithoutAnchor reports whether the process that wrote the disk last had no anchor in force, as under 0.3.0. It has then left a marker that matches the disk.
+func (n *node) ranWithoutAnchor(disk chainlog.Disk) bool {
+	last := n.lastMarker()
+	return last != nil && last.Boot == disk.Written.Boot && disk.Covers(last.SyncMarker)
+}
+
 // updateAnchor returns once a change is durable. The validator must stop if it fails, as for its disk.
 func (n *node) updateAnchor(ctx context.Context, change func(*signstate.State)) error {
 	return n.writeAnchor(ctx, func() error { return n.anchor.Update(change) })
 }
 
-// anchorKey makes the anchor that of a next key, before the validator uses that.
+// anchorKey makes the anchor, or the records, those of a next key, before the validator uses that.
 func (n *node) anchorKey(key chain.PublicKey) error {
+	n.progress.addSigners(signersOf(key))
 	return n.writeAnchor(n.stop, func() error { return n.anchor.AddKey(key) })
 }
 

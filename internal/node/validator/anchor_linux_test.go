@@ -13,7 +13,6 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
-	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/node/anchor"
 	"kestrel/internal/node/daemon"
@@ -169,34 +168,58 @@ func (n *network) spoilsNewAnchor(key chain.PrivateKey) bool {
 }
 
 // A process can take up a next key, so the records may be of any key that the host has held.
-func TestAnUnusedAnchorYieldsToTheRecordsOfAnyKey(t *testing.T) {
-	for _, first := range []bool{true, false} {
-		memnet.Run(t, fmt.Sprint("the first key: ", first), func(t *testing.T) {
+func TestAnUnusedAnchorYieldsToRecordsThatMayBeItsKeys(t *testing.T) {
+	first, next, stranger := 0, 1, 2
+	for name, test := range map[string]struct {
+		key                            int
+		earlierBuild, anchored, spoils bool
+	}{
+		"its own":                          {key: first, spoils: true},
+		"as a next key":                    {key: next, spoils: true},
+		"another's":                        {key: stranger},
+		"an earlier build's":               {key: stranger, earlierBuild: true, spoils: true},
+		"its own, left for an anchor":      {key: first, earlierBuild: true, anchored: true, spoils: true},
+		"a next key's, left for an anchor": {key: next, earlierBuild: true, anchored: true, spoils: true},
+		"another's, left for an anchor":    {key: stranger, earlierBuild: true, anchored: true},
+	} {
+		memnet.Run(t, name, func(t *testing.T) {
 			n := newHosts(t, 3)
+			keys, saved := []chain.PrivateKey{n.ValidatorKeys[0], n.NewValidatorKey(), n.NewValidatorKey()}, time.Now().Add(time.Second)
+			n.adjust = append(n.adjust, func(v int, c *Config) {
+				c.NextKey = func() (chain.PrivateKey, bool) { return keys[next], v == 0 && !c.Join && time.Now().After(saved) }
+			})
+			n.stop(0)
+			n.start(0)
+			time.Sleep(2 * time.Second)
+			n.stop(0)
+			records := recordFile[progressRecord]{path: n.progressPath(0)}
+			if test.earlierBuild {
+				n.check(records.write(progressRecord{Locked: records.read().Locked}, true))
+			}
+			if test.anchored {
+				n.adopt(0)
+			}
 			n.stopAll()
-			key, locked := n.NewValidatorKey(), string(must(os.ReadFile(n.progressPath(0))))
-			if first {
-				key = n.ValidatorKeys[0]
+			locked := records.read().Locked
+			if n.spoilsNewAnchor(keys[test.key]) != test.spoils {
+				t.Errorf("the anchor should yield: %t", test.spoils)
 			}
-			if !n.spoilsNewAnchor(key) {
-				t.Error("the anchor says that its key has never pledged")
-			}
-			if _, err := os.Stat(n.notePath(0)); err != nil || string(must(os.ReadFile(n.progressPath(0)))) != locked {
+			if _, err := os.Stat(n.notePath(0)); err != nil || locked == 0 || records.read().Locked != locked {
 				t.Errorf("the records have not been kept: %v", err)
 			}
 		})
 	}
 }
 
-func TestKnownIssueAFormerKeysRecordsSpoilANewcomersAnchor(t *testing.T) {
+// 0.3.0 runs without the anchor, and leaves the data folder's mark of it alone.
+func TestAValidatorThatHasGoneBackFromItsAnchorIsUpgradedAgain(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		n := newHosts(t, 3)
-		n.stopAll()
-		knownissue.Expect(t, "a key that has never signed is taken to have run without its anchor", n.spoilsNewAnchor(n.NewValidatorKey()))
-		n.check(errors.Join(os.Remove(n.progressPath(0)), os.Remove(n.notePath(0))))
-		if n.spoilsNewAnchor(n.NewValidatorKey()) {
-			t.Error("an empty record-dir spoils it too")
-		}
+		n.adopt(0)
+		n.stop(0)
+		n.check(n.refusal(0, func(c *Config) { c.Anchor, c.AllowNoAnchor = "", true }))
+		n.check(os.WriteFile(filepath.Join(n.members[0].dir, anchoredFile), nil, 0o600))
+		n.check(n.refusal(0, func(c *Config) { c.Anchor, c.Exposed = "", true }))
 	})
 }
 

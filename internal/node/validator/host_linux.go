@@ -39,3 +39,9 @@ func checkOwnFolder(dir string) error {
 	}
 	return nil
 }
+
+// inMemory reports whether a folder is on a file system that a reboot empties.
+func inMemory(dir string) bool {
+	var volume unix.Statfs_t
+	return unix.Statfs(dir, &volume) == nil && (volume.Type == unix.TMPFS_MAGIC || uint32(volume.Type) == unix.RAMFS_MAGIC)
+}

@@ -19,3 +19,5 @@ func (c osClock) Uptime() time.Duration { return c.Elapsed() }
 func hostBootID() ([]byte, error) { return nil, errors.ErrUnsupported }
 
 func checkOwnFolder(string) error { return nil }
+
+func inMemory(string) bool { return false }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 
+	"kestrel/chain"
 	"kestrel/internal/protocol/chainlog"
 	"kestrel/internal/protocol/seal"
 	"kestrel/internal/protocol/signstate"
@@ -22,11 +23,16 @@ func (n *node) recollect() (err error) {
 	if err := n.checkAnchorSetting(disk); err != nil {
 		return err
 	}
-	memory := signstate.Memory{State: signstate.State{Locked: n.progress.read().Locked, Note: notes.read()}, Retired: n.mayHaveMoved()}
+	progress, keys := n.progress.read(), n.heldKeys()
+	memory := signstate.Memory{State: signstate.State{Locked: progress.Locked, Note: notes.read()}, Retired: n.mayHaveMoved()}
 	rights, _ := memory.Judge(disk, network, n.Key.Public())
 	memory.Note = cmp.Or(memory.Note, inheritedNote(notes.path, &replica.Locked().Header, memory.Locked > 0 && !rights.Vote.Lost()))
+	n.nameSigners(progress, keys, memory.OnceLocked() > 0, !rights.Vote.Lost())
 	if n.anchor != nil {
 		anchored := n.anchor.State()
+		if anchored.Born != (chain.PublicKey{}) && progress.Signers.excludes(append(keys, anchored.Born)...) {
+			memory.State = signstate.State{} // They are a former validator's.
+		}
 		if memory.State = anchored.Beside(memory.State); anchored.Stage == signstate.Fresh && memory.Stage != signstate.Fresh {
 			n.Log.Warn("this host's records show votes, so the key may have run without its unused anchor, and is no longer taken for new. "+
 				"If they are a removed validator's, and this key has yet to be added, begin again with another key and anchor, and an empty record-dir", "records", n.RecordPrefix+".*")
@@ -44,6 +50,27 @@ func (n *node) recollect() (err error) {
 	}
 	n.keepTenure(memory.Retired)
 	return nil
+}
+
+// heldKeys returns the validator's key, and its next one if that is there.
+func (n *node) heldKeys() []chain.PublicKey {
+	keys := []chain.PublicKey{n.Key.Public()}
+	if n.NextKey != nil {
+		if next, ok := n.NextKey(); ok {
+			keys = append(keys, next.Public())
+		}
+	}
+	return keys
+}
+
+// nameSigners has the records name our keys. Those of an earlier build are ours if they bear out our disk, and otherwise anybody's.
+func (n *node) nameSigners(progress progressRecord, keys []chain.PublicKey, used, diskIsCurrent bool) {
+	ours, unnamed := signersOf(keys...), used && progress.Signers == signers{}
+	if n.progress.addSigners(progress.Signers.with(ours)); unnamed && !diskIsCurrent {
+		n.progress.addSigners(anyKey)
+	} else if unnamed && n.anchor != nil { // Nothing else will write them.
+		_ = n.progress.write(progressRecord{Locked: progress.Locked, Signers: ours}, true) // They otherwise stay anybody's.
+	}
 }
 
 // leaveRecords saves in the anchor what the host's records held. Those are no longer kept, so their note must never pass for the whole again.

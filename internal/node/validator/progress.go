@@ -20,11 +20,13 @@ type progressFile struct {
 	recordFile[progressRecord]
 	log     *slog.Logger
 	latest  atomic.Uint64
+	signers atomic.Pointer[signers]
 	changed chan struct{}
 }
 
 func openProgress(prefix string, chainID chain.Hash, log *slog.Logger) *progressFile {
 	p := &progressFile{log: log, changed: make(chan struct{}, 1)}
+	p.signers.Store(new(signers))
 	p.path = recordPath(prefix, chainID, "last")
 	return p
 }
@@ -32,8 +34,12 @@ func openProgress(prefix string, chainID chain.Hash, log *slog.Logger) *progress
 type progressRecord struct {
 	_      uint64
 	Locked uint64
-	_      [3]uint64
+	// Signers are those of the note too. Earlier builds write zeros here.
+	Signers signers
 }
+
+// addSigners is called before any of them may vote. One goroutine at a time calls it.
+func (p *progressFile) addSigners(more signers) { p.signers.Store(new(p.signers.Load().with(more))) }
 
 // follow is called after each step of the loop.
 func (p *progressFile) follow(view *consensus.View) {
@@ -61,7 +67,7 @@ func (p *progressFile) keep(ctx context.Context) {
 		if locked == synced {
 			continue
 		}
-		err := unlessHung(ctx, func() error { return p.write(progressRecord{Locked: locked}, durably) })
+		err := unlessHung(ctx, func() error { return p.write(progressRecord{Locked: locked, Signers: *p.signers.Load()}, durably) })
 		switch {
 		case err != nil && ctx.Err() != nil:
 			return
