@@ -13,7 +13,8 @@ import (
 
 func TestALaneThatLagsHoldsWhatItsOldStateWouldDeny(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
-		others := newNetwork(t, 3)
+		memory := memnet.New()
+		others := startNetwork(t, 5, memory, memory.Addresses(3), t.TempDir()) // In later versions the ledger denies this, and not the lane.
 		others.stop(0)
 		n := others.open(0)
 		ctx, stop := context.WithCancel(t.Context())
