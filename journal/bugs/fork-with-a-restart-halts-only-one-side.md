@@ -10,11 +10,9 @@
 
 **Fix.** Such a node is given the last certificate from before the restart, which it can verify. A chain that had only gone on beyond the base still runs on, since that certificate is its own too.
 
-**Left open.** If both sides have restarted, each compares the other's base, and one that nobody had seen locked has no certificate. With this fix, the test of that case still left both sides running.
-The earlier certificate would do there too, but a call has room for one lock, and that is taken by the proof of the other epochs. A second needs a new message.
+**Second fix.** If both sides have restarted, each compares the other's base, and one that nobody had seen locked has no certificate. Both sides then ran on.
+The earlier certificate does there too, but a call has room for one lock, and we thought that a second needed a new message. Calls repeat, though, so every other one now carries it instead.
 
-**Cost.** One certificate in such a call.
+**Cost.** One certificate in such a call. On a chain with a past restart, the other lock may come one call later.
 
-**Test.** `TestAForkHaltsBothSidesThoughTheyHaveRestartedSince` and `TestKnownIssueSidesThatHaveBothRestartedFromUnlockedBasesRunOn` in `internal/node/epochsync`.
-
-**What was open at commit 55fcbc4c.** If both sides of a fork were restarted under an earlier release, a side does not halt when they meet if the other's restart began after an unlocked partial block. End the chain. Shown by `TestKnownIssueSidesThatHaveBothRestartedFromUnlockedBasesRunOn`.
+**Test.** `TestAForkHaltsBothSidesThoughTheyHaveRestartedSince` in `internal/node/epochsync`.

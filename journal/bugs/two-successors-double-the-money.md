@@ -14,6 +14,8 @@ To derive the successor's id from the end would be worse: two exports with diffe
 
 **Cost.** A small file for each key and ended chain. A successor must be announced before it begins. With `--alone` no node is left to ask, so copies of the keys can still begin a second.
 
+No program can cure that. A copy that is restored because its original was lost unused must sign, or the ledger is lost with it. It holds and hears just what it would if the original had signed, and that successor ran out of reach.
+
 **Test.** `TestAKeySignsOneSuccessorOfAChain` and `TestOnlyTheSuccessorThatTheEndedNodesTakeCanBeBegun`.
 
 **What was open at commit 55fcbc4c.** Copies of the operators' keys that lack their `.successor` files can sign a second successor. That doubles the money if it is exported with `--alone`, or announced only to nodes that never saw the first. Shown by `TestKnownIssueACopyOfAKeySignsASecondSuccessor`.

@@ -78,11 +78,13 @@ type Desk struct {
 	seekingCalls atomic.Uint32
 	// lacking has the handovers that each known key showed to be incomplete in its last call. It is guarded by mu.
 	lacking map[chain.PublicKey][]chain.Epoch
+	// parted counts the calls with each known key whose latest epoch was none of ours. It is guarded by mu too.
+	parted map[chain.PublicKey]int
 }
 
 // New returns the desk of the node with this replica and store.
 func New(r *replica.Reader, s *store.Store, own Chain, log *slog.Logger) *Desk {
-	return &Desk{replica: r, store: s, chain: own, log: log, lacking: map[chain.PublicKey][]chain.Epoch{}}
+	return &Desk{replica: r, store: s, chain: own, log: log, lacking: map[chain.PublicKey][]chain.Epoch{}, parted: map[chain.PublicKey]int{}}
 }
 
 type greeting struct {
@@ -182,7 +184,7 @@ func (d *Desk) exchange(ctx context.Context, conn net.Conn, key chain.PublicKey,
 		}
 		return d.hear(conn, known, func(data []byte) error { return d.heed(data, known, &warned) })
 	}
-	if err := inTurn(dialled, func() error { return d.warn(conn, &theirs, known) }, heed); err != nil {
+	if err := inTurn(dialled, func() error { return d.warn(conn, key, &theirs, known) }, heed); err != nil {
 		return err
 	}
 	tell := func() error {

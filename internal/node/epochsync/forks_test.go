@@ -9,7 +9,6 @@ import (
 
 	"kestrel/chain"
 	"kestrel/internal/lab/chaintest"
-	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/state/replica"
 )
 
@@ -57,9 +56,10 @@ func meet(t *testing.T, sides [2]*chaintest.Node) {
 		own := side.Epochs.Branch()
 		keys[i] = own.Key(slices.Max(own.Voters()))
 	}
+	desks := [2]*Desk{deskOf(sides[0], new(taker)), deskOf(sides[1], new(taker))}
 	for turn := range 4 {
 		from, to := turn%2, 1-turn%2
-		call(t, sides[from], sides[to], keys[from], keys[to], new(taker))
+		connect(t, desks[from], desks[to], keys[from], keys[to])
 	}
 }
 
@@ -199,13 +199,9 @@ func TestAForkHaltsBothSidesThoughTheyHaveRestartedSince(t *testing.T) {
 	for _, test := range []struct {
 		restarted int
 		unlocked  bool
-	}{{1, false}, {1, true}, {2, false}} {
+	}{{1, false}, {1, true}, {2, false}, {2, true}} {
 		if running := runningAfterRestarts(t, test.restarted, test.unlocked); running > 0 {
 			t.Errorf("%+v: %d sides run on", test, running)
 		}
 	}
-}
-
-func TestKnownIssueSidesThatHaveBothRestartedFromUnlockedBasesRunOn(t *testing.T) {
-	knownissue.Expect(t, "a side runs on", runningAfterRestarts(t, 2, true) > 0)
 }

@@ -3,6 +3,7 @@ package epochsync
 import (
 	"errors"
 	"net"
+	"slices"
 
 	"kestrel/api"
 	"kestrel/chain"
@@ -19,16 +20,19 @@ type warnings struct {
 }
 
 // lockFor returns nil unless the other may be on another side of a fork, and have no link on which to find that out.
-func (d *Desk) lockFor(theirs *greeting) *replica.Rival {
+func (d *Desk) lockFor(key chain.PublicKey, theirs *greeting) *replica.Rival {
 	network, forks := d.replica.Network(), d.replica.Forks()
 	if !theirs.within(network) {
+		if earlier := d.earlierLockInTurn(network, key); earlier != nil {
+			return earlier
+		}
 		return forks.AsRival(theirs.Holds)
 	}
 	if halt := forks.Halt(); halt != nil {
 		return &halt.Rival
 	}
 	if theirs.Epoch < network.Epoch {
-		return d.lockBeforeRestart(network, theirs.Epoch)
+		return d.lockBeforeRestart(network, theirs.Epoch, network.ProofsAfter(theirs.Epoch)[0])
 	}
 	if theirs.Holds == 0 || theirs.Holds >= network.Base.Seq {
 		return nil
@@ -40,10 +44,27 @@ func (d *Desk) lockFor(theirs *greeting) *replica.Rival {
 	return own
 }
 
+// earlierLockInTurn returns nil in every other call with a key, and otherwise the lock before one of our restarts, each in turn.
+// If the other has restarted too, it may be able to verify only that, and a call has room for one lock.
+func (d *Desk) earlierLockInTurn(network *chain.Network, key chain.PublicKey) *replica.Rival {
+	restarts := slices.DeleteFunc(slices.Clone(network.Committees()), func(c *chain.Committee) bool { return !c.Restarted() })
+	if len(restarts) == 0 {
+		return nil
+	}
+	d.mu.Lock()
+	turn := d.parted[key]
+	d.parted[key]++
+	d.mu.Unlock()
+	if turn%2 == 0 {
+		return nil
+	}
+	next := restarts[turn/2%len(restarts)]
+	return d.lockBeforeRestart(network, next.Epoch-1, next.Proof)
+}
+
 // lockBeforeRestart returns our last lock of an epoch that a restart has ended, or nil. A node that has locked another
 // side of a fork refuses the restart, and so can verify nothing later.
-func (d *Desk) lockBeforeRestart(network *chain.Network, epoch chain.Epoch) *replica.Rival {
-	next := network.ProofsAfter(epoch)[0]
+func (d *Desk) lockBeforeRestart(network *chain.Network, epoch chain.Epoch, next *chain.EpochProof) *replica.Rival {
 	restart, ok := next.Act.Change.(*chain.Restart)
 	if !ok || network.ForcedSince(epoch) {
 		return nil
@@ -96,7 +117,7 @@ func (w *warnings) decode(data []byte) error {
 	return d.Finish()
 }
 
-func (d *Desk) warn(conn net.Conn, theirs *greeting, known bool) error {
+func (d *Desk) warn(conn net.Conn, key chain.PublicKey, theirs *greeting, known bool) error {
 	own, network, forks := warnings{beginning: d.forcedBeginning()}, d.replica.Network(), d.replica.Forks()
 	if end := d.replica.Ending().End(); end != nil { // The other side of a fork may have only keys that we do not know.
 		own.end = &end.Notice
@@ -108,7 +129,7 @@ func (d *Desk) warn(conn net.Conn, theirs *greeting, known bool) error {
 	if theirs.Epoch >= network.Epoch {
 		own.fork = forks.Stopping()
 	}
-	own.lock = d.lockFor(theirs)
+	own.lock = d.lockFor(key, theirs)
 	return writeMessage(conn, own.append(nil))
 }
 
