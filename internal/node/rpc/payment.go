@@ -30,6 +30,8 @@ type question struct {
 	timeoutMS               int
 	whileStale              bool
 	afterEnd, ignoreParents bool
+	// upward is what a parent is asked if a sliced node loses the receipt during the wait. It is nil at other nodes.
+	upward *api.PaymentParams
 }
 
 func (q question) accepted(a api.Acceptance) question {
@@ -51,7 +53,8 @@ func (q *question) settledBy(answer *api.Payment) bool {
 	case answer.Receipt != nil:
 		return answer.State.Level() >= q.level
 	}
-	return answer.State != api.StatePending && answer.State != api.StateUnknown
+	// A current node says unknown only if it is sliced, and has lost the receipt. Only a parent can tell more.
+	return answer.State != api.StatePending && (answer.State != api.StateUnknown || !answer.AsOf.Stale)
 }
 
 func (c *call) payment(p *api.PaymentParams) *api.Error {
@@ -75,6 +78,8 @@ func (c *call) payment(p *api.PaymentParams) *api.Error {
 	}
 	if c.chargeFor(&q); c.server.lacksPayment(&q) {
 		return c.paymentFromParent(p, q)
+	} else if c.server.Sliced != nil {
+		q.upward = p
 	}
 	if c.health.ended || p.NotBefore == 0 {
 		return c.ask(q)

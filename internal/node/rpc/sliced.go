@@ -113,6 +113,15 @@ func (c *call) paymentFromParent(p *api.PaymentParams, q question) *api.Error {
 	return c.askParent(up)
 }
 
+// passUp hands the rest of a wait to a parent.
+func (w *waiter) passUp(left time.Duration) {
+	q, params := w.question, *w.upward
+	q.upward, q.timeoutMS, params.TimeoutMS = nil, int(left.Milliseconds()), int(left.Milliseconds())
+	if refusal := w.paymentFromParent(&params, q); refusal != nil {
+		w.fail(refusal)
+	}
+}
+
 // hasExpired reports whether a final block is past a purchase's expiry.
 func (s *server) hasExpired(id chain.ID) bool {
 	return id.Expiry() != chain.Never && id.Expiry().LastSlot() <= s.Replica.Tip(chain.Final).Slot

@@ -257,6 +257,9 @@ func (r *waitingRoom) answerWoken() {
 		case err != nil:
 			r.dismiss(w)
 			w.fail(err)
+		case settled && found.executedAt == 0 && !found.Revoked && !found.AsOf.Stale && w.upward != nil && now < w.deadline:
+			r.dismiss(w)
+			w.passUp(time.Duration(w.deadline-now) * healthPoll)
 		case settled:
 			r.dismiss(w)
 			w.tell(&found.Payment)

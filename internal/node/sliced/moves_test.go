@@ -187,20 +187,21 @@ func TestARevokedPurchaseThatExecutesInAnotherHomeIsNotCalledPending(t *testing.
 			}
 			return answer
 		}
-		shown, waited := ask(api.PaymentParams{}), make(chan api.Payment)
-		go func() { waited <- ask(api.PaymentParams{Wait: chain.Locked, TimeoutMS: 2000}) }()
+		const timeout = 2 * time.Second
+		shown, waited, began := ask(api.PaymentParams{}), make(chan api.Payment), time.Now()
+		go func() { waited <- ask(api.PaymentParams{Wait: chain.Locked, TimeoutMS: int(timeout.Milliseconds())}) }()
 		time.Sleep(10 * time.Millisecond)
 		f.BetweenSteps(func() {
 			f.Proposer.Fork(fork)
 			f.Proposer.Propose(sale)
 		})
-		if answer := <-waited; answer.State != api.StateUnknown {
-			f.Errorf("a wait from before the revocation ends with %q", answer.State)
+		if answer := <-waited; answer.State.Level() < chain.Locked || time.Since(began) >= timeout {
+			f.Errorf("a wait from before the revocation ends with %q, after %v", answer.State, time.Since(began))
 		}
 		if answer := ask(api.PaymentParams{Cursor: shown.Cursor}); answer.State != api.StateUnknown || !answer.Revoked {
 			f.Errorf("with the cursor it is %q, and revoked: %t", answer.State, answer.Revoked)
 		}
-		if answer := ask(api.PaymentParams{}); answer.State != api.StateFinal {
+		if answer := ask(api.PaymentParams{Wait: chain.Final}); answer.State != api.StateFinal {
 			f.Errorf("without the cursor it is %q", answer.State)
 		}
 	})
