@@ -10,7 +10,6 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 
 ## Finality
 
-- **Open:** [A fork halted only the side that had been restarted](fork-with-a-restart-halts-only-one-side.md).
 - **Open:** [Two procedures of the manual ended sealing for good](procedures-end-sealing.md).
 - **Open:** [A second successor could be signed](two-successors-double-the-money.md).
 - [An abandoned archive took its branch back from its bucket](abandoned-archive-refills-its-branch.md).
@@ -49,6 +48,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [Any change of validators kept one side of a fork from halting](fork-halts-only-the-side-that-did-not-change.md).
 - [A fork halted nobody if both sides had changed their validators](fork-unnoticed-after-changes-on-both-sides.md).
 - [Nobody reported a fork whose shorter side had been removed on the other](fork-unnoticed-if-the-shorter-side-was-removed.md).
+- [A fork halted only the side that had been restarted](fork-with-a-restart-halts-only-one-side.md).
 - [A former key that was loaded later sealed a second side](former-key-loaded-later-seals-a-second-side.md).
 - [A record that could not be written made a backup pass for the current disk](full-record-volume-hides-a-copy.md).
 - [A half-upgraded chain resumed from less than was locked](half-upgraded-chain-resumes-from-less-than-was-locked.md).
@@ -152,10 +152,10 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 
 ## Halts
 
-- **Open:** [A former key's records spoil a new key's anchor](former-keys-records-spoil-a-new-anchor.md).
 - **Open:** [An old disk's guess cost a sound validator its proof, and the chain waited](old-disks-guess-costs-a-proof.md).
 - **Open:** [The proofs of epochs outgrew the relay's message, and no new read node could follow](proofs-of-epochs-outgrow-the-relay.md).
 - **Open:** [Sealing ends for good if a dead validator is removed while another is on a new host](removing-a-dead-validator-ends-sealing.md).
+- [Restoring a backup cost a validator its note, and could end sealing](a-backup-cost-the-note.md).
 - [A full partial block was too large for its readers](a-full-partial-block-outgrew-its-readers.md).
 - [A sliced node chose the wrong parent, and counted one that refused it](a-sliced-node-chose-the-wrong-parent.md).
 - [One typo kept every node down after a power cut](a-typo-kept-every-node-down.md).
@@ -170,11 +170,13 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [A read node 800 ms from its only seed never linked to it](far-read-node-never-links.md).
 - [Validators that were far apart deposed most new proposers](far-validators-depose-each-successor.md).
 - [One flapping link kept sound disks empty for as long as it flapped](flapping-link-keeps-sound-disks-empty.md).
+- [A former key's records spoil a new key's anchor](former-keys-records-spoil-a-new-anchor.md).
 - [A start on a full volume removed a sound record](full-volume-loses-sound-records.md).
 - [A lock that the operators had given up halted the chain at the next reboot](given-up-lock-halts-the-next-reboot.md).
 - [A client's dead connection kept its token out for a quarter of an hour](half-open-connection-locks-token-out.md).
 - [After a forced restart, the alert for a halt paged for a healthy chain](halt-alert-fires-after-forced-restart.md).
 - [Losing most datagrams stopped the chain, although TCP was perfect](heavy-udp-loss-halts-chain.md).
+- [A node on a hung data volume logged nothing, and did not stop](hung-data-volume-says-nothing.md).
 - [A validator whose disk hung counted as ready for a change](hung-disk-counts-as-ready.md).
 - [A hung disk hung the metrics, so its alert could not fire](hung-disk-hides-metrics.md).
 - [A hung disk cost every scrape a second for each gauge](hung-disk-slows-every-scrape.md).
@@ -528,6 +530,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [A sliced node called a send refused, and it executed](sliced-node-calls-a-send-refused.md).
 - [A sliced node refused two calls that a shop needs, and told a stranger its members](sliced-node-could-not-serve-a-shops-calls.md).
 - [A sliced node went on after a fork, and let a parent overrule the chain's end](sliced-node-ignored-a-fork-and-an-end.md).
+- [A sliced node kept a dropped payment's verdict from a waiting till](sliced-wait-hid-a-drop.md).
 - [A call that waited over a snapshot passed a revoked position off as current](snapshot-hides-a-revocation-from-a-waiting-call.md).
 - [A node that had missed the switch to version 5 called good payments malformed](stale-node-called-a-good-payment-malformed.md).
 - [A stale node called a final transfer pending](stale-node-calls-a-transfer-pending.md).
@@ -1007,6 +1010,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [A lane refused a burst while its window was still opening](known-sudden-load-is-refused.md).
 - [A lane that the proposer did not hear accepted every payment, and all were dropped](lane-unheard-by-proposer-drops-all.md).
 - [One validator's longer freeze dropped accepted payments](late-freeze-drops-accepted-payments.md).
+- [Lanes accepted more bytes of refunds than partial blocks carry](long-refunds-outgrow-the-partial-blocks.md).
 - [A longer route made lanes refuse even a light load](longer-route-refuses-a-light-load.md).
 - [A node that was new, or catching up, replayed half a minute at its start](new-node-replayed-all.md).
 - [One link that loses large packets makes two sound validators stale, and closes their lanes](one-link-losing-large-packets-closes-lanes.md).
