@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"kestrel/chain"
-	"kestrel/internal/node/priority"
 	"kestrel/internal/protocol/health"
 )
 
@@ -148,9 +147,8 @@ func (b *batcher[T]) charge(pace *health.Meter, s *stint, signatures int) {
 
 // run hands batches to the workers.
 //
-// If some items can be urgent, a backlog goes to lowly workers, which give way to all other threads. One express worker
-// then takes what is urgent. So a backlog waits for spare processors, and yet a busy neighbour cannot hold up the chain.
-// Without a backlog all workers are express. A lowly one has its own thread, and on a shared host waking that can take milliseconds.
+// If some items can be urgent, a backlog goes to bulk workers, and one express worker is kept for what is urgent. Without a backlog all are express.
+// None may have a lower priority: Go stops every thread to collect garbage, so one that a busy host starves would stop the whole process.
 func (b *batcher[T]) run(ctx context.Context) {
 	var workers sync.WaitGroup
 	defer workers.Wait()
@@ -159,15 +157,15 @@ func (b *batcher[T]) run(ctx context.Context) {
 	if b.urgent != nil {
 		others = max(others, 1)
 	}
-	express, lowly, finished := new(crew[T]), &crew[T]{lowly: true}, make(chan worker[T], others+1)
+	express, bulk, finished := new(crew[T]), new(crew[T]), make(chan worker[T], others+1)
 	timer := time.NewTimer(time.Hour)
 	defer timer.Stop()
 	for {
-		next, forExpress, wait := b.take(others-lowly.busy-max(express.busy-1, 0), express.busy == 0)
+		next, forExpress, wait := b.take(others-bulk.busy-max(express.busy-1, 0), express.busy == 0)
 		if next.items != nil {
 			c := express
 			if !forExpress {
-				c = lowly
+				c = bulk
 			}
 			c.give(next, func(w worker[T]) { workers.Go(func() { b.work(ctx, w, finished) }) })
 			continue
@@ -184,11 +182,10 @@ func (b *batcher[T]) run(ctx context.Context) {
 	}
 }
 
-// A crew is the workers of one priority. It belongs to the goroutine that hands out the jobs.
+// A crew is the express workers, or the bulk ones. It belongs to the goroutine that hands out the jobs.
 type crew[T any] struct {
-	lowly bool
-	busy  int
-	idle  []worker[T]
+	busy int
+	idle []worker[T]
 }
 
 // give prefers the worker that has finished last, whose caches are warm. If none is idle, it has a new one started.
@@ -202,11 +199,6 @@ func (c *crew[T]) give(next job[T], start func(worker[T])) {
 }
 
 func (b *batcher[T]) work(ctx context.Context, w worker[T], finished chan<- worker[T]) {
-	if w.crew.lowly {
-		// Signature checks are most of a validator's work, and the part that can wait. When processors
-		// run short, votes, refusals and the stream stay prompt, and the backlog gathers here.
-		priority.Lower()
-	}
 	var batch chain.Batch
 	for {
 		select {

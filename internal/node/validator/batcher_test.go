@@ -107,7 +107,7 @@ func TestABatchThatIsAwaitedIsCheckedAgainIfItsWorkerHasStopped(t *testing.T) {
 	}
 }
 
-func TestOnlyABacklogGoesToLowlyWorkersAndOneProcessorIsLeftOver(t *testing.T) {
+func TestOnlyABacklogGoesToBulkWorkersAndOneProcessorIsLeftOver(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var checking atomic.Int32
 		ctx, end := context.WithCancel(t.Context())
