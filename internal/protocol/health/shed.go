@@ -119,7 +119,7 @@ func (f *FlowControl) lockWithoutUs() uint64 {
 	m, locks := f.monitor, make([]uint64, 0, chain.MaxValidators)
 	for v, p := range m.Others() {
 		// Our own stalls make peers seem silent, but a link that has closed is news at once.
-		if p.linked && f.env.Now-p.HeardAt < haltedAfter && !p.StandsAside {
+		if f.env.Network.Has(v) && p.linked && f.env.Now-p.HeardAt < haltedAfter && !p.StandsAside {
 			locks = append(locks, m.progress[v].Locked)
 		}
 	}

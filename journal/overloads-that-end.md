@@ -1,0 +1,41 @@
+# Overloads that drop nothing, and end with their cause
+
+> Area: speed. No thread of a lower priority; the chain waits for those that a seal needs; far proposers keep their term.
+
+Admission keeps its design. Each rule was landed alone. The scorecard is that of the 19 small kinds of run under load, against 40 seeds of e9fd2e4a.
+
+## The untraced drops
+
+A build with added logging noted each sub-block's time of sending, what a proposer left out as it closed a block, each long step of the loop, and each stop of the whole process.
+Twenty runs of forty validators near the capacity of a quiet machine dropped nothing. Fourteen validators on eight cores of a busy one dropped a sub-block in 2 of 7 runs.
+Both had been sent over 500 ms after their last slot began, by a lane that did not shed. One step had taken 890 ms between accepting and sending. Long steps came with pauses of the garbage collector of up to 355 ms.
+
+The cause was [the checkers' lower priority](bugs/a-starved-checker-stopped-its-validator.md). These are alternating runs of `kestrel bench --validators 40 --readers 5 --accounts 300000 --duration 10s` on 32 cores without IFMA, whose host delayed the first ones most:
+
+| at 24, 25, 26, 27 and 28 thousand a second | the lower priority | the ordinary one |
+|---|---|---|
+| stops of a whole process for over 200 ms | 12, 15, 14, 10, 9 | 0, 0, 0, 0, 1 |
+| steps of over 250 ms | 23, 7, 13, 8, 5 | 11, 4, 2, 3, 3 |
+| times that a validator began to shed | 23, 40, 49, 38, 41 | 13, 32, 28, 18, 20 |
+| thousands of sends refused | 100, 36, 27, 30, 43 | 29, 5, 8, 10, 28 |
+
+We had suspected shedding, and a proposer that closes a block while it still checks a sub-block. The trace showed neither.
+
+## The validators that a seal needs
+
+An earlier trial added the 27th's lag to the shared backlog. That brake shuts the lanes, so seals swung from 0 to 4.5 s late, and it would refuse payments whenever validators return.
+The lag is now a resource of its own, which never brakes below 70% of what the laggard gets through. One that catches up at twice the chain's pace therefore limits nothing.
+It is that of the 30th of 40, which leaves three as slack.
+
+Ten simulated validators get 6,000 payments a second, and four of them can execute about 3,300:
+
+| the laggard's speed is taken from | its lag in partial blocks, from 4 s on | carried |
+|---|---|---|
+| its own report | 6 to 25 | |
+| its locks, or the chain's rate times its pace if that is more | 6 to 15, in swings of 5 s | 2,300 to 5,000 |
+| **its locks, or half of that product** | 9, and soon 5 or 6 | about 3,000 |
+
+A report counts the sub-blocks that arrive, so a laggard seemed as quick as the chain. The product is there for one that races through nearly empty history. In full it fed back: a braked chain leaves light history, which raised the limit again.
+A floor of 1,000 payments a second keeps a broken host from stopping the chain, and so does leaving out those that are stuck. Over a quarter of the validators can still slow it to that floor on purpose.
+
+On real processes, two of five on slow hosts were 0.2 and 0.3 s behind at 20,000 a second, against 8 to 12. The scorecard did not move: 220 of 228 runs kept their traces.
