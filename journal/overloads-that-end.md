@@ -39,3 +39,17 @@ A report counts the sub-blocks that arrive, so a laggard seemed as quick as the 
 A floor of 1,000 payments a second keeps a broken host from stopping the chain, and so does leaving out those that are stuck. Over a quarter of the validators can still slow it to that floor on purpose.
 
 On real processes, two of five on slow hosts were 0.2 and 0.3 s behind at 20,000 a second, against 8 to 12. The scorecard did not move: 220 of 228 runs kept their traces.
+
+## A longer route
+
+We expected to mend the brakes, since a route that grew by 150 ms each way got a third refused as `overloaded`. A trace showed that they let go within 600 ms. It was the lanes that stayed closed, for as long as the delay lasted.
+A handover takes two round trips, which was more than a slot, so every lock was over 900 ms old. A proposer now [keeps its term](bugs/far-validators-closed-their-lanes.md), as it does on slow disks.
+
+| five validators at 300 a second | before | after |
+|---|---|---|
+| real processes, 150 ms more for 5 s: refused of 1,950 sends | 649 | 0 |
+| simulated, six seeds of 2,100 purchases, 100 ms more: refused | 0 | 0 |
+| 150 ms | 7,530 | 289 |
+| 200 ms: refused; dropped; late verdicts | 14,154; 40; 321 | 3,309; **473**; 64 |
+
+At 200 ms sub-blocks took up to 850 ms for seconds after the change, probably while the transport's windows grew back. Lanes that are open now lose some of what closed ones refused.

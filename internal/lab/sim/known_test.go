@@ -173,7 +173,8 @@ func TestWhatBrakingCannotHelpGetsHardlyAPaymentRefused(t *testing.T) {
 	const purchases = 3 * 7 * 300
 	for name, change := range map[string]func(*host, []*host){
 		"a longer route": func(h *host, _ []*host) { h.delay = 100 * ms },
-		"slow syncs":     func(h *host, _ []*host) { h.w.syncTime = 450 * ms },
+		"a route too long for a handover in each slot": func(h *host, _ []*host) { h.delay = 150 * ms },
+		"slow syncs": func(h *host, _ []*host) { h.w.syncTime = 450 * ms },
 	} {
 		t.Run(name, func(t *testing.T) {
 			missesOf, refused, dropped := amongFive(t, change), 0, 0

@@ -192,10 +192,10 @@ func (e *Election) Successors(ending *chain.SetValidators, newsIsOld bool) iter.
 	}
 }
 
-// ShouldStay reports whether a proposer had better name itself as its successor, and keep its term. On slow disks
+// ShouldStay reports whether a proposer had better name itself as its successor, and keep its term. On slow disks or long routes
 // a handover takes so long that verdicts would be late. But a validator that has started rejoins only as rounds pass.
 func (e *Election) ShouldStay() bool {
-	if !e.detector.SyncsAreSlow() {
+	if !e.detector.HandoversAreSlow() {
 		return false
 	}
 	for _, p := range e.peers.living() {

@@ -121,8 +121,22 @@ func (d *Detector) DistanceSlack() time.Duration {
 	return max(d.majorityRoundTrip-shortRoundTrip, 0)
 }
 
-// SyncsAreSlow reports whether the syncs of a change of proposer would take about a slot.
-func (d *Detector) SyncsAreSlow() bool { return d.majoritySync > 2*quickSync }
+// HandoversAreSlow reports whether the syncs of a change of proposer, or its two round trips, would take about a slot.
+func (d *Detector) HandoversAreSlow() bool {
+	return d.majoritySync > 2*quickSync || 2*d.quorumDistance() > chain.SlotDuration
+}
+
+// quorumDistance returns the round trip to the farthest of the nearest majority. While some are down, that is more than the median.
+func (d *Detector) quorumDistance() time.Duration {
+	distances := make([]time.Duration, 1, chain.MaxValidators)
+	for _, p := range d.Living() {
+		distances = append(distances, p.Distance())
+	}
+	if len(distances) < d.quorum {
+		return sortedAt(distances, len(distances)/2)
+	}
+	return sortedAt(distances, d.quorum-1)
+}
 
 // AnswerTime returns how long a healthy peer may take to get a message, sync its disk and answer.
 func (d *Detector) AnswerTime(v chain.Validator) time.Duration {
