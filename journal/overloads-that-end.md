@@ -19,6 +19,15 @@ The cause was [the checkers' lower priority](bugs/a-starved-checker-stopped-its-
 | times that a validator began to shed | 23, 40, 49, 38, 41 | 13, 32, 28, 18, 20 |
 | thousands of sends refused | 100, 36, 27, 30, 43 | 29, 5, 8, 10, 28 |
 
+The priority had been lowered for [far greater loads](overload.md), when a flood of checks held up the votes. We repeated those, for 8 s. No run dropped a payment or failed its check:
+
+| offered | final a second: the lower priority | the ordinary one | the slowest verdict, ms: lower | ordinary |
+|---|---|---|---|---|
+| 40,000 | 25,010; 25,955 | 28,056; 26,259 | 1,143; 1,055 | 1,215; **1,430** |
+| 70,000 | 27,865; 29,686 | 31,350; 33,967 | 883; 990 | 1,042; 1,082 |
+
+So verdicts in an overload are a little slower. The right columns also have the next two rules, which such a run should not meet.
+
 We had suspected shedding, and a proposer that closes a block while it still checks a sub-block. The trace showed neither.
 
 ## The validators that a seal needs

@@ -9,6 +9,6 @@ So the whole validator stood still, for up to 900 ms. Both drops that [a trace](
 
 **Fix.** All checks run at the ordinary priority. One worker is still kept for what is urgent.
 
-**Cost.** The journal's entry has the runs far beyond capacity, for which the priority had been lowered.
+**Cost.** Far beyond one machine's capacity, the slowest verdict took 1.0 to 1.4 s in place of 0.9 to 1.1. More payments became final.
 
 **Test.** `TestABacklogIsCheckedAtTheOrdinaryPriority`.
