@@ -194,6 +194,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: co
 - [One copy for each region](one-copy-per-region.md). Every lane that is not quiet sends through a relay in each distant region.
 - [Forty validators on one machine](one-machine.md). Forty validators on 32 cores.
 - [Refusing early without knowing the capacity](overload.md). The first gate: no configured capacity, and signature checks do all the waiting.
+- [Overloads that drop nothing, and end with their cause](overloads-that-end.md). No thread of a lower priority; the chain waits for those that a seal needs; far proposers keep their term.
 - [P-256 in vectors](p256-in-vectors.md). Cards are checked in batches, with a hint that needs no trust. The bounds of that arithmetic, and why hints for Ed25519 lost.
 - [Following the bottleneck past 100,000 a second](past-100000.md). Following the bottleneck on separate hosts.
 - [Performance](performance-before-0.2.md). Earlier builds' targets and runs.

@@ -994,10 +994,13 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [A pause left a validator's links with small packets](a-pause-left-links-with-small-packets.md).
 - [A proposer dropped a sub-block that all the others held](a-proposer-went-by-an-owners-old-status.md).
 - [A validator that fell behind as the successor never caught up](a-stale-successor-floods-its-own-link.md).
+- [A starved checker of signatures stopped its whole validator](a-starved-checker-stopped-its-validator.md).
+- [Admission let two fifths fall behind, so sealing stopped](admission-left-two-fifths-behind.md).
 - [A validator that was 30 s behind showed no backlog](backlog-metric-hid-a-laggard.md).
 - [A burst of payments was accepted, and then dropped](burst-accepted-and-dropped.md).
 - [A busy proposer dropped sub-blocks that it already had](busy-proposer-drops-what-it-is-checking.md).
 - [A validator that was cut off answered `overloaded`](cut-off-lane-says-overloaded.md).
+- [Validators that were far apart kept their lanes closed](far-validators-closed-their-lanes.md).
 - [Uplinks that flap in turn stalled the healthy two of three validators](flapping-uplinks-in-turn-stall-three.md).
 - [A burst that was sent through another validator ended as `outcome_unknown`](forwarded-burst-ends-as-outcome-unknown.md).
 - [Losing half of the datagrams was worse than losing all](half-lost-datagrams-refuse-payments.md).
