@@ -58,6 +58,8 @@ Lanes of this release already refuse what the first two rules void, and the last
 After each, a seizure must still take all that was frozen. `TestWhatVersion6Changes` pins both versions' results.
 `TestUpgradeFromTheLatestRelease` rolls a network of 0.4.0 forward and switches it under that release's load. The tests from 0.3.0 switch once through version 5, and once straight to 6.
 
+We also rolled three validators and a read node of 0.4.0, and switched them, while the command, the SDK and the Java till of both releases paid. All 1,233 payments were paid, none failed, and the proven balances and an index of 0.4.0 agreed. That was one run.
+
 ## What stays open
 
 - **An index that hides a refund from before version 5** can get a key that may pay to refund that sale once more. The libraries have only its word for those. `TestKnownIssueAKeyThatMayPayRefundsAnUncountedSaleAgain` shows the cause.
