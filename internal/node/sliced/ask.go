@@ -14,6 +14,9 @@ import (
 // answerPatience is how long a parent has for a question beyond its wait, if there is another to ask.
 const answerPatience = 2500 * time.Millisecond
 
+// overtakingPoll is how often a wait at a stale parent looks for a current one.
+const overtakingPoll = 250 * time.Millisecond
+
 // Ask implements rpc.Parents.
 func (n *node) Ask(ctx context.Context, params any, wait time.Duration) (any, *api.Error) {
 	_, isSend := params.(*api.SendParams)
@@ -94,16 +97,22 @@ func (i *inquiry[Answer]) goesOnAfter(refusal *api.Error) bool {
 func askInTurn[Answer any](ctx context.Context, n *node, i inquiry[Answer]) (none Answer, refusal *api.Error) {
 	refusal = api.Refusef(api.CodeCutOff, "this node reaches none of its parents")
 	var weak *Answer
-	for parents, until := n.inTurn(), time.Now().Add(i.wait); len(parents) > 0; parents = parents[1:] {
+	for parents, until := n.inTurn(), time.Now().Add(i.wait); len(parents) > 0; {
 		p, q := parents[0], n.newQuestion()
-		q.lastResort = !slices.ContainsFunc(parents[1:], (*parent).mayAnswer)
+		parents = parents[1:]
+		q.lastResort = !slices.ContainsFunc(parents, (*parent).mayAnswer)
 		q.hasOthers = !i.isSend && !q.lastResort
-		q.othersKeepUp = !i.isSend && slices.ContainsFunc(parents[1:], func(other *parent) bool { return other.mayAnswer() && other.keepsUp() })
+		q.othersKeepUp = !i.isSend && slices.ContainsFunc(parents, (*parent).isCurrent)
 		if i.wait > 0 {
 			q.wait = max(time.Until(until), time.Millisecond)
 		}
-		answer, err := askOne(ctx, p, q, i.ask)
-		if err == nil && !i.isWeak(answer, q) {
+		asking, stop := n.untilOvertaken(ctx, p, i.wait > 0 && !i.isSend && !q.othersKeepUp)
+		answer, err := askOne(asking, p, q, i.ask)
+		overtaken := err != nil && asking.Err() != nil && ctx.Err() == nil
+		if stop(); overtaken {
+			parents = n.inTurn()
+			continue
+		} else if err == nil && !i.isWeak(answer, q) {
 			return answer, nil
 		} else if err == nil {
 			weak = &answer
@@ -120,6 +129,16 @@ func askInTurn[Answer any](ctx context.Context, n *node, i inquiry[Answer]) (non
 		return *weak, nil
 	}
 	return none, refusal
+}
+
+// untilOvertaken lets a wait that may stay at a stale parent end once another parent is current.
+func (n *node) untilOvertaken(ctx context.Context, p *parent, staysWhileStale bool) (context.Context, context.CancelFunc) {
+	if !staysWhileStale || len(n.parents) == 1 {
+		return ctx, func() {}
+	}
+	return wait.WithCondition(ctx, overtakingPoll, func() bool {
+		return !p.keepsUp() && slices.ContainsFunc(n.inTurn(), (*parent).isCurrent)
+	})
 }
 
 // inTurn returns the parents that have not lately lied, the best first.

@@ -48,6 +48,8 @@ func (p *parent) keepsUp() bool   { return p.keptUp.Within(silentAfter) }
 // mayAnswer reports whether a call can be left to it.
 func (p *parent) mayAnswer() bool { return !p.isSilent() && p.unreached.Load() == nil }
 
+func (p *parent) isCurrent() bool { return p.mayAnswer() && p.keepsUp() }
+
 // rank is lowest for the parent to ask first. A full node comes before a hub, which may have this node as its own parent, unless it is far.
 func (p *parent) rank(witness string, all []*parent) (rank int) {
 	failing := p.failed.Within(failedRest) || p.unreached.Load() != nil

@@ -102,6 +102,28 @@ func TestAWaitLeavesAParentThatIsCutOff(t *testing.T) {
 	})
 }
 
+func TestAWaitThatBeginsWhileAllParentsAreCutOffGoesToTheFirstThatReturns(t *testing.T) {
+	testEach(t, []int{0, 1}, func(f *fixture, returning int) {
+		n, purchase, answered := f.start(nil, keeper).current(), f.purchase(shopper, stranger), make(chan api.Payment)
+		for _, parent := range f.Nodes {
+			parent.SetHealth(true, true)
+		}
+		time.Sleep(time.Second)
+		go func() {
+			var answer api.Payment
+			_ = n.call(api.MethodPayment, api.PaymentParams{ID: f.ID(purchase), Wait: chain.Locked, WhileStale: true}, &answer) // It would leave no receipt.
+			answered <- answer
+		}()
+		time.Sleep(time.Second)
+		f.Nodes[returning].SetHealth(true, false)
+		f.execute(purchase)
+		began := time.Now()
+		if answer := <-answered; answer.State.Level() < chain.Locked || time.Since(began) > time.Second {
+			f.Errorf("%v after the return of parent %d, the payment is %q", time.Since(began), returning, answer.State)
+		}
+	})
+}
+
 func TestAWaitEndsFromTheNodesOwnSlices(t *testing.T) {
 	test(t, func(f *fixture) {
 		network := &forgetfulNet{Net: f.net}
