@@ -531,6 +531,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [A sliced node refused two calls that a shop needs, and told a stranger its members](sliced-node-could-not-serve-a-shops-calls.md).
 - [A sliced node went on after a fork, and let a parent overrule the chain's end](sliced-node-ignored-a-fork-and-an-end.md).
 - [A sliced node kept a dropped payment's verdict from a waiting till](sliced-wait-hid-a-drop.md).
+- [A wait that began while both parents were stale stayed with the wrong one](sliced-wait-stayed-with-a-stale-parent.md).
 - [A call that waited over a snapshot passed a revoked position off as current](snapshot-hides-a-revocation-from-a-waiting-call.md).
 - [A node that had missed the switch to version 5 called good payments malformed](stale-node-called-a-good-payment-malformed.md).
 - [A stale node called a final transfer pending](stale-node-calls-a-transfer-pending.md).
