@@ -20,14 +20,14 @@ import (
 	"kestrel/chain"
 )
 
-// A Group is a named set of accounts, such as one processor's merchants. It never changes: an edit of its file makes a new one.
+// A Group is a named set of accounts, such as one processor's merchants. It never changes: an edit of its file makes a new one, and so does a date in that when it comes.
 type Group struct {
 	Name string
 	// Members are sorted, and each is there once.
 	Members []chain.Address
 	// Digest is the same for groups with the same members.
 	Digest chain.Hash
-	// Stays are the memberships that the file dates, also those that have ended.
+	// Stays are all the lines of the accounts that have a dated one, also those that have ended or are yet to begin.
 	Stays []Stay
 }
 

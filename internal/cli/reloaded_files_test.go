@@ -25,10 +25,10 @@ func TestAServerThatHasRunStartsInSpiteOfAFileThatAReloadPutsUpWith(t *testing.T
 		file, text              string
 		coversShop, coversOther bool
 	}{
-		"a digit is missing":   {"groups/acme.csv", sound["groups/acme.csv"] + "0x12\n", false, true},
-		"a stray copy":         {"groups/acme (copy).csv", sound["groups/acme.csv"], true, true},
-		"an edit dated ahead":  {"groups/acme.csv", fmt.Sprintf("address,member_since\n%v,2999-01-01T00:00:00Z\n", shop), false, true},
-		"a faulty access file": {"access.toml", string(entry) + "[[holder]\n", false, false},
+		"a digit is missing":    {"groups/acme.csv", sound["groups/acme.csv"] + "0x12\n", false, true},
+		"a stray copy":          {"groups/acme (copy).csv", sound["groups/acme.csv"], true, true},
+		"a date without a zone": {"groups/acme.csv", fmt.Sprintf("address,member_since\n%v,2020-01-01T00:00:00\n", shop), false, true},
+		"a faulty access file":  {"access.toml", string(entry) + "[[holder]\n", false, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			o := newOperator(t)

@@ -21,12 +21,18 @@ import (
 
 // withLongMembers is withAcme with a file that dates each line long ago.
 func (f *fixture) withLongMembers(members ...int) func(*index.Config) {
-	folder, text := f.t.TempDir(), []byte("address,member_since\n")
+	var lines string
 	for _, member := range members {
-		text = fmt.Appendf(text, "%v,1999-01-01T00:00:00Z\n", f.Address(member))
+		lines += fmt.Sprintf("%v,1999-01-01T00:00:00Z\n", f.Address(member))
 	}
-	must(0, os.WriteFile(filepath.Join(folder, "acme.csv"), text, 0o600))
-	return func(c *index.Config) { f.withAcme(members...)(c); c.Groups = must(access.OpenGroups(folder)) }
+	return f.withLines(members[0], lines)
+}
+
+// withLines is withAcme with a file of addresses and their member_since.
+func (f *fixture) withLines(member int, lines string) func(*index.Config) {
+	folder := f.t.TempDir()
+	must(0, os.WriteFile(filepath.Join(folder, "acme.csv"), []byte("address,member_since\n"+lines), 0o600))
+	return func(c *index.Config) { f.withAcme(member)(c); c.Groups = must(access.OpenGroups(folder)) }
 }
 
 func TestADatedEditCountsFromItsDateAlthoughTheIndexWasStopped(t *testing.T) {

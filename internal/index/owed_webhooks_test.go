@@ -356,7 +356,7 @@ func TestANewcomerIsToldNothingEarlierBesideAMemberThatComesBack(t *testing.T) {
 		f.node.Finalize(f.Purchase(restaurant, 4, 1))
 		must(0, s.catchUp().stop())
 
-		s = f.start(f.withLongMembers(restaurant, 3))
+		s = f.start(f.withLines(restaurant, fmt.Sprintf("%v,\n%v,1999-01-01T00:00:00Z\n", bill.Payee, f.Address(3))))
 		s.heardInOrder(acme, 3) // One more than is due, so that a wrong message has time to come.
 		s.expectPerMember(acme, fmt.Sprintf("map[%d:[sent] 3:[received]]", restaurant))
 	})

@@ -16,7 +16,7 @@ type audience struct {
 	of    map[chain.Address][]*Endpoint
 	db    *DB
 	scope Scope
-	// former has the endpoints of the groups that each account has left, once for each stay.
+	// former has the endpoints of the groups that each account has left or is due to leave, once for each stay.
 	former map[chain.Address][]formerEndpoint
 	// edits have led to groups, and are nil once that is committed.
 	edits map[string][]edit
@@ -82,7 +82,7 @@ func (a *audience) isCurrent(version uint64, groups *access.GroupSet) bool {
 }
 
 // next returns the audience of the payments that are not stored yet. What comes before is left to the backlogs.
-func (a *audience) next(ctx context.Context, tx transaction, groups *access.GroupSet, edits map[string][]edit, version uint64, p *Progress) (next audience, err error) {
+func (a *audience) next(ctx context.Context, tx transaction, groups *access.GroupSet, edits map[string][]edit, version uint64, p *Progress, view *View) (next audience, err error) {
 	head := p.Head.Seq
 	next = audience{of: map[chain.Address][]*Endpoint{}, db: a.db, scope: a.scope, version: version, groups: groups, behind: map[string]bool{}, rereading: map[string]backlog{}}
 	next.former, next.edits, next.numbering = map[chain.Address][]formerEndpoint{}, edits, &p.Numbering
@@ -93,8 +93,19 @@ func (a *audience) next(ctx context.Context, tx transaction, groups *access.Grou
 	if next.endpoints = len(all); err == nil {
 		err = next.followGroups(ctx, tx, a, all, p)
 	}
+	owed := map[string]arrears{}
+	for name, list := range next.lists {
+		if len(list.backdated) > 0 && err == nil {
+			owed[name], err = arrearsOf(ctx, view, list.backdated)
+		}
+	}
 	for i := 0; i < len(all) && err == nil; i++ {
-		err = next.admit(ctx, tx, a, &all[i], head)
+		if late, found := owed[all[i].Group]; found {
+			err = next.addArrears(ctx, tx, &all[i], late)
+		}
+		if err == nil {
+			err = next.admit(ctx, tx, a, &all[i], head)
+		}
 	}
 	return next, err
 }
@@ -105,24 +116,15 @@ func (a *audience) admit(ctx context.Context, tx transaction, before *audience, 
 		a.of[e.Account] = append(a.of[e.Account], e)
 		return nil
 	}
-	a.admitFormer(e)
+	list := a.lists[e.Group]
 	group, sound := a.groups.Find(e.Group)
+	a.admitMembers(e, list, group != nil)
 	if group == nil {
 		a.behind[e.ID], a.paused = true, append(a.paused, e.ID)
 		return openBacklog(ctx, tx, e.ID, head)
 	}
-	list, byMoment := a.lists[e.Group], map[Moment]*Endpoint{}
-	for _, member := range group.Members {
-		joined := list.joined[member]
-		if byMoment[joined] == nil {
-			byMoment[joined] = &Endpoint{e.WebhookEndpoint, e.Added, joined, false}
-		}
-		if a.scope.Holds(member) { // Of another's payments the index has only some.
-			a.of[member] = append(a.of[member], byMoment[joined])
-		}
-	}
 	owed := b.Within(Span{To: PositionOf(head+1, 0)})
-	if before.servesWhilePaused(e, group) {
+	if known, _ := before.groups.Find(e.Group); known != nil && !list.grew && slices.Contains(before.paused, e.ID) {
 		owed = before.rereading[e.ID].Span
 	}
 	if a.behind[e.ID] = owed.From < owed.To; sound && len(list.absent) == 0 {
@@ -134,10 +136,22 @@ func (a *audience) admit(ctx context.Context, tx transaction, before *audience, 
 	return openBacklog(ctx, tx, e.ID, head)
 }
 
-func (a *audience) admitFormer(e *Endpoint) {
-	for account, stays := range a.lists[e.Group].ended {
-		for i := 0; i < len(stays) && a.scope.Holds(account); i++ {
-			a.former[account] = append(a.former[account], formerEndpoint{Endpoint{e.WebhookEndpoint, e.Added, stays[i].joined, stays[i].doubt != certain}, stays[i].left})
+// admitMembers adds a group's endpoint for each stay. Without a file, it leaves out those that have no end.
+func (a *audience) admitMembers(e *Endpoint, list *memberList, hasFile bool) {
+	byMoment := map[Moment]*Endpoint{}
+	for account, stays := range list.stays {
+		if !a.scope.Holds(account) { // Of another's payments the index has only some.
+			continue
+		}
+		for _, s := range stays {
+			if s.left != forever {
+				a.former[account] = append(a.former[account], formerEndpoint{Endpoint{e.WebhookEndpoint, e.Added, s.joined, s.doubt != certain}, s.left})
+			} else if hasFile {
+				if byMoment[s.joined] == nil {
+					byMoment[s.joined] = &Endpoint{e.WebhookEndpoint, e.Added, s.joined, false}
+				}
+				a.of[account] = append(a.of[account], byMoment[s.joined])
+			}
 		}
 	}
 }
@@ -161,12 +175,6 @@ func (a *audience) at(account chain.Address, r *api.Receipt) []*Endpoint {
 		}
 	}
 	return endpoints
-}
-
-// servesWhilePaused reports whether an endpoint is paused, but hears of all of a group's members.
-func (a *audience) servesWhilePaused(e *Endpoint, group *access.Group) bool {
-	known, _ := a.groups.Find(e.Group)
-	return slices.Contains(a.paused, e.ID) && !slices.ContainsFunc(group.Members, func(member chain.Address) bool { return !known.Has(member) })
 }
 
 // endBacklogs is for the moment when only the paused endpoints still have one.

@@ -6,49 +6,46 @@ import (
 	"sync"
 	"time"
 
-	"kestrel/chain"
+	"kestrel/api"
 	"kestrel/internal/access"
 )
 
-// An edit adds an account to a group, or removes it.
+// An edit is a sound reading of a group's file that differs from the one before.
 type edit struct {
-	account chain.Address
-	kind    editKind
-	// at is the latest moment at which it is known not to have been made yet. It is zero if no node had answered by then.
-	at Moment
+	group *access.Group
+	seen  look
+	// fault is when the file was last sound before, unless that was at the look before this one.
+	fault *look
+	saved bool
+}
+
+// A look is when the index found a file changed.
+type look struct {
+	// window begins at the latest moment at which the file is known to have been as before. It is zero if no node had answered by then.
+	window
 	// noticed is by this host's clock.
 	noticed time.Time
 }
 
-type editKind int
+// longestBlink is how long the index may go without a look at the files, and still count an edit as seen.
+const longestBlink = 2 * time.Second
 
-const (
-	joins editKind = iota
-	leaves
-	// returns is for a member that is back so soon that its file may only have been half written.
-	returns
-	// appears is for a newcomer that this process has never seen leave. It may have been hidden since before the start.
-	appears
-)
-
-// An editLog dates the edits of the groups' files as they are made, and keeps them until a Writer has saved them.
+// An editLog notes the edits of the groups' files as they are made, and keeps them until a Writer has saved them.
 // So it does not matter how far that is behind. A file's own time would not do: it is that of its last edit, by another clock.
 // It is safe for concurrent use.
 type editLog struct {
-	mu     sync.Mutex
-	seen   *access.GroupSet
-	stood  Moment
-	groups map[string]*loggedGroup
+	mu   sync.Mutex
+	seen *access.GroupSet
+	// stood is where the chain was at stoodAt. That is by the wall clock, which runs on while a host is suspended.
+	stood   Moment
+	stoodAt time.Time
+	groups  map[string]*loggedGroup
 }
 
 type loggedGroup struct {
-	// members are those of the file when it was last sound. If it no longer is, that was at faultAfter.
-	members    *access.Group
-	faultAfter *Moment
-	absent     access.Absences
-	// left has the accounts that have ever left.
-	left    map[chain.Address]bool
-	unsaved []edit
+	// edits begin with the last that was saved, if any. A restored database may lack it.
+	edits []edit
+	fault *look
 }
 
 // NotePresent takes a moment that the chain has reached, or zero if none is known.
@@ -57,7 +54,7 @@ func (db *DB) NotePresent(present Moment) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.see(db.groups.Latest())
-	l.stood = cmp.Or(present, l.stood)
+	l.stood, l.stoodAt = cmp.Or(present, l.stood), time.Now().Round(0)
 }
 
 // beforeAnyBlock stands for the time of a chain that has none yet. No span can be measured from it.
@@ -68,6 +65,16 @@ func (db *DB) NoteFirstAnswer(present Moment) {
 	db.NotePresent(Moment{present.Locked, max(present.Time, beforeAnyBlock)})
 }
 
+func (l *editLog) look() look {
+	now := look{window{l.stood, l.stood}, time.Now()}
+	if pause := now.noticed.Sub(l.stoodAt); l.stood == (Moment{}) {
+		now.to = MomentAt(api.Timestamp(now.noticed.UnixMilli()))
+	} else if pause > longestBlink {
+		now.to = MomentAt(l.stood.Time + api.Timestamp(pause.Milliseconds()))
+	}
+	return now
+}
+
 func (l *editLog) see(set *access.GroupSet) {
 	if set == l.seen {
 		return
@@ -75,57 +82,33 @@ func (l *editLog) see(set *access.GroupSet) {
 		l.groups = map[string]*loggedGroup{}
 	}
 	l.seen = set
+	now := l.look()
 	for name, g := range l.groups {
-		if group, sound := set.Find(name); sound {
-			g.become(group, l.stood)
-		} else if g.faultAfter == nil {
-			g.faultAfter = new(l.stood)
+		group, sound := set.Find(name)
+		if !sound {
+			g.fault = cmp.Or(g.fault, &now)
+			continue
 		}
+		if group != g.edits[len(g.edits)-1].group {
+			g.edits = append(g.edits, edit{group: group, seen: now, fault: g.fault})
+		}
+		g.fault = nil
 	}
 	for _, group := range set.All() {
 		if l.groups[group.Name] == nil {
-			l.groups[group.Name] = &loggedGroup{members: group, left: map[chain.Address]bool{}}
+			l.groups[group.Name] = &loggedGroup{edits: []edit{{group: group, seen: now}}}
 		}
 	}
 }
 
-func (g *loggedGroup) become(group *access.Group, at Moment) {
-	was, joinedAt := g.members, at
-	if g.faultAfter != nil {
-		joinedAt = *g.faultAfter
-	}
-	if g.members, g.faultAfter = group, nil; group == was {
-		return
-	}
-	now := time.Now()
-	absent := g.absent.After(nil, nil, now)
-	g.absent = absent.After(was.Members, group, now)
-	for _, account := range was.Members {
-		if !group.Has(account) {
-			g.unsaved, g.left[account] = append(g.unsaved, edit{account, leaves, at, now}), true
-		}
-	}
-	for _, account := range group.Members {
-		if _, hidden := absent[account]; hidden {
-			g.unsaved = append(g.unsaved, edit{account, returns, joinedAt, now})
-		} else if !was.Has(account) && g.left[account] {
-			g.unsaved = append(g.unsaved, edit{account, joins, joinedAt, now})
-		} else if !was.Has(account) {
-			g.unsaved = append(g.unsaved, edit{account, appears, joinedAt, now})
-		}
-	}
-}
-
-// read returns the groups as they are now, and by their names the unsaved edits that have led there.
+// read returns the groups as they are now, and by their names the edits that have led there.
 func (l *editLog) read(groups *access.Groups) (_ *access.GroupSet, edits map[string][]edit) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.see(groups.Latest())
-	edits = map[string][]edit{}
+	edits = make(map[string][]edit, len(l.groups))
 	for name, g := range l.groups {
-		if len(g.unsaved) > 0 {
-			edits[name] = slices.Clone(g.unsaved)
-		}
+		edits[name] = g.edits
 	}
 	return l.seen, edits
 }
@@ -135,12 +118,19 @@ func (l *editLog) forget(saved map[string][]edit) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for name, edits := range saved {
-		l.groups[name].unsaved = slices.Clone(l.groups[name].unsaved[len(edits):])
+		g := l.groups[name]
+		g.edits = slices.Clone(g.edits[len(edits)-1:])
+		g.edits[0].saved = true
 	}
 }
 
 // HasUnsavedEdits reports whether a Writer's next transaction, even one without events, would save an edit of a group.
 func (db *DB) HasUnsavedEdits() bool {
-	_, edits := db.edits.read(db.groups)
-	return len(edits) > 0
+	_, all := db.edits.read(db.groups)
+	for _, edits := range all {
+		if len(edits) > 1 {
+			return true
+		}
+	}
+	return false
 }

@@ -127,7 +127,7 @@ func (db *DB) AddEndpoint(ctx context.Context, e Endpoint, replaces func(Endpoin
 			return ErrTooManyEndpoints
 		}
 		db.vouched.add(e.ID)
-		if err := db.beginMemberList(ctx, tx, e.Group); err != nil {
+		if err := db.beginMemberList(ctx, tx, e.Group, e.Added); err != nil {
 			return err
 		}
 		if _, err := tx.ExecContext(ctx, "INSERT INTO backlogs (endpoint, after_ms, listed) VALUES ($1, $2, 1)", e.ID, int64(e.Added.Time)); err != nil {

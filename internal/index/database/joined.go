@@ -13,146 +13,119 @@ import (
 )
 
 // A memberList is the history of one group's members. It follows the group's file, and is saved in the tables joined and departures.
-// It tells a newcomer, which is owed only what comes next, from a member that a half-written file has hidden, which is owed all that it has missed.
 type memberList struct {
-	name string
-	// joined has the start of the latest stay of the members and the absent ones. While the file is missing or faulty, it also has anybody.
-	joined map[chain.Address]Moment
+	name  string
+	stays map[chain.Address]history
+	// absent are those that a half-written file may be hiding. If they come back, they are owed all that they have missed.
 	absent access.Absences
-	// ended has each account's stays that are over.
-	ended map[chain.Address][]stay
+	// fault is set while the file is missing or faulty. It is where the database then was.
+	fault *Moment
 	// compared says that it has met a sound file since it was loaded.
 	compared bool
 	// unsaved are the accounts whose rows are out of date.
 	unsaved map[chain.Address]bool
+	// grew says that the latest edits have added to some stay, and backdated has the accounts for which that goes back before them.
+	grew      bool
+	backdated map[chain.Address]Moment
 }
 
-// A stay is a period in which an account was a member, or may have been.
-type stay struct {
-	joined, left Moment
-	doubt        doubt
-}
-
-// anybody stands for the accounts that a missing or faulty file may hide. They count as having joined when the fault began.
+// anybody stands in the table joined for the accounts that a missing or faulty file may hide.
 var anybody chain.Address
 
-// hasPassed reports whether every payment that is still to come is after a moment.
-func (p *Progress) hasPassed(m Moment) bool {
-	return m.Locked <= p.RunningSeq(p.Locked) || m.Time < p.FinalTime
-}
-
-// latest returns an account's latest stay, if it is a member or an absent one, and whether that is over.
-func (l *memberList) latest(account chain.Address) (_ stay, known, over bool) {
-	joined, known := l.joined[account]
-	if at := slices.IndexFunc(l.ended[account], func(s stay) bool { return s.joined == joined }); known && at >= 0 {
-		return l.ended[account][at], true, true
+// take goes through an edit's accounts.
+func (l *memberList) take(e edit, joined, left window) {
+	absent := l.absent.After(nil, nil, cmp.Or(e.fault, &e.seen).noticed)
+	lines := linesByAccount(e.group)
+	for account := range l.stays {
+		if _, listed := lines[account]; !listed {
+			lines[account] = nil
+		}
 	}
-	return stay{joined: joined}, known, false
-}
-
-func (l *memberList) isMember(account chain.Address) bool {
-	_, known, over := l.latest(account)
-	return known && !over
-}
-
-// begin makes an account a member from a moment on. That may reopen a stay.
-func (l *memberList) begin(account chain.Address, at Moment) {
-	l.forget(account, at)
-	l.joined[account] = at
-}
-
-func (l *memberList) end(account chain.Address, s stay) {
-	l.forget(account, s.joined)
-	l.ended[account] = append(l.ended[account], s)
-}
-
-func (l *memberList) forget(account chain.Address, joined Moment) {
-	l.unsaved[account] = true
-	if l.ended[account] = slices.DeleteFunc(l.ended[account], func(s stay) bool { return s.joined == joined }); len(l.ended[account]) == 0 {
-		delete(l.ended, account)
+	var gone, back []chain.Address
+	for account, own := range lines {
+		_, hidden := absent[account]
+		was := l.stays[account]
+		is := was.read(own, sighting{joined, left, hidden})
+		if slices.ContainsFunc(own, func(l line) bool { return left.to.before(l.until) }) {
+			back = append(back, account)
+		} else if left.to.before(was.end()) && !slices.ContainsFunc(own, func(l line) bool { return l.until == is.end() }) {
+			gone = append(gone, account)
+		}
+		if slices.Equal(is, was) {
+			continue
+		}
+		l.stays[account], l.unsaved[account] = is, true
+		gain := is.gainOver(was)
+		if l.grew = l.grew || gain != forever; gain.before(joined.from) {
+			l.backdated[account] = earlierOf(gain, cmp.Or(l.backdated[account], forever))
+		}
 	}
+	back = slices.DeleteFunc(back, func(account chain.Address) bool { return absent[account].IsZero() })
+	l.setAbsent(absent.After(gone, access.NewGroup("", back), e.seen.noticed))
 }
 
-// replay takes in the edits that this process has seen being made. One from before any node's answer has no place on the chain, and leaves a doubt.
-func (l *memberList) replay(edits []edit, group *access.Group, now Moment, p *Progress) {
+func (l *memberList) setAbsent(absent access.Absences) {
+	for account := range l.absent {
+		if absent[account].IsZero() {
+			l.unsaved[account] = true
+		}
+	}
+	l.absent = absent
+}
+
+// follow takes in the edits that the list lacks. stored is where the database is, and whole the last moment at which a loaded list is known to have had no removal that it lacks.
+func (l *memberList) follow(edits []edit, sound bool, stored, whole Moment) {
+	l.grew, l.backdated = false, map[chain.Address]Moment{}
 	for _, e := range edits {
-		s, known, over := l.latest(e.account)
-		unplaced := e.at == (Moment{}) && now != (Moment{})
-		switch {
-		case e.kind == leaves && (!known || over):
-		case e.kind == leaves && unplaced:
-			l.doubtLeaving(e.account, now, upTo(e.noticed, now))
-		case e.kind == leaves:
-			l.end(e.account, stay{joined: s.joined, left: e.at})
-		case over && (e.kind == returns || e.kind == appears && l.wasOnlyHidden(e, s, group)):
-			l.reopen(e.account, s)
-		case known && !over:
-		case unplaced:
-			l.doubtJoining(e.account, now, upTo(e.noticed, now))
-		case p.hasPassed(e.at): // A missing member's payments have been kept in a backlog.
-			l.begin(e.account, now)
-		default:
-			l.begin(e.account, e.at)
+		if e.saved && l.compared {
+			continue
 		}
-	}
-}
-
-// wasOnlyHidden reports whether an account appears so soon after a stay that its file may have been half written, and no line says otherwise.
-// That goes by the stay's saved end, since the absences begin again at each start.
-func (l *memberList) wasOnlyHidden(e edit, s stay, group *access.Group) bool {
-	if removed, isAbsent := l.absent[e.account]; isAbsent && !time.Now().Before(removed) {
-		return false
-	}
-	missed := s.left.Time
-	for _, later := range l.ended[e.account] {
-		if later.doubt == leftUnseen && later.joined == s.left {
-			missed = later.left.Time
+		joined, left := cmp.Or(e.fault, &e.seen).window, e.seen.window
+		if !l.compared || joined.from == (Moment{}) {
+			to := laterOf(left.to, MomentAt(max(stored.Time+1, l.lastSeenEdit(e))))
+			joined, left = window{stored, to}, window{whole, to}
+		} else { // The file was as before when the database last grew.
+			joined = window{laterOf(joined.from, stored), laterOf(joined.to, stored)}
 		}
-	}
-	back := cmp.Or(e.at.Time, api.Timestamp(e.noticed.UnixMilli()))
-	soon := back.Time().Sub(missed.Time()) < access.WritingTime || missed <= beforeAnyBlock
-	return soon && (group == nil || !slices.ContainsFunc(group.Stays, func(line access.Stay) bool {
-		return line.Account == e.account && justBefore(line.Since).Time > s.left.Time
-	}))
-}
-
-// reopen is for a member that was only hidden, and so has not left at all.
-func (l *memberList) reopen(account chain.Address, s stay) {
-	for _, later := range slices.Clone(l.ended[account]) {
-		if later.doubt == leftUnseen && later.joined == s.left {
-			l.forget(account, later.joined)
+		if left.from == (Moment{}) {
+			left.to = left.from
 		}
-	}
-	l.begin(account, s.joined)
-}
-
-// follow takes in a reading of the file, whose edits may have been replayed.
-func (l *memberList) follow(group *access.Group, sound bool, now Moment) {
-	var accounts []chain.Address
-	if group != nil {
-		accounts = slices.Clip(group.Members)
+		if !l.compared {
+			l.resumeAbsences(e.seen.noticed, joined.to)
+		}
+		l.take(e, joined, left)
+		l.compared = true
 	}
 	if sound {
-		l.forgetRemoved(group)
-	} else { // The absent ones' time begins again once the file is mended.
-		l.absent, accounts = nil, append(accounts, anybody)
+		l.setAbsent(l.absent.After(nil, nil, time.Now()))
 	}
-	for _, account := range accounts {
-		if s, known, over := l.latest(account); !known {
-			l.begin(account, now)
-		} else if over {
-			l.begin(account, s.left)
+	if sound == (l.fault != nil) {
+		if l.fault, l.unsaved[anybody] = nil, true; !sound {
+			l.fault = &stored
 		}
 	}
 }
 
-func (l *memberList) forgetRemoved(group *access.Group) {
-	l.absent = l.absent.After(slices.Collect(maps.Keys(l.joined)), group, time.Now())
-	delete(l.absent, anybody)
-	for account := range l.joined {
-		if _, absent := l.absent[account]; !absent && !group.Has(account) {
-			delete(l.joined, account)
-			l.unsaved[account] = true
+// lastSeenEdit returns the chain's time at the last edit that an earlier process saw. This host's clock may be behind that.
+func (l *memberList) lastSeenEdit(e edit) (last api.Timestamp) {
+	for _, stays := range l.stays {
+		for _, s := range stays {
+			for _, m := range [...]Moment{s.joined, s.left} {
+				if m != MomentAt(m.Time) && !e.saved {
+					last = max(last, m.Time)
+				}
+			}
+		}
+	}
+	return last
+}
+
+// resumeAbsences works out how much is left of the loaded ones, at a time and a moment that are the same.
+func (l *memberList) resumeAbsences(now time.Time, present Moment) {
+	for account := range l.absent {
+		l.absent[account] = now.Add(access.WritingTime)
+		if left := l.stays[account].end(); left.Time > beforeAnyBlock {
+			l.absent[account] = l.absent[account].Add(min(left.Time.Time().Sub(present.Time.Time()), 0))
 		}
 	}
 }
@@ -167,27 +140,43 @@ func loadMemberList(ctx context.Context, tx transaction, name string) (*memberLi
 		return []any{bytesInto(r.account[:]), &r.over, &r.joined.Locked, &r.joined.Time, &r.left.Locked, &r.left.Time, &r.doubt}
 	}, `SELECT account, FALSE, after_seq, after_ms, 0, 0, '' FROM joined WHERE name = $1
 		UNION ALL SELECT account, TRUE, after_seq, after_ms, until_seq, until_ms, doubt FROM departures WHERE name = $1`, name)
-	l := &memberList{name: name, joined: make(map[chain.Address]Moment, len(rows)), ended: map[chain.Address][]stay{}, unsaved: map[chain.Address]bool{}}
+	l := &memberList{name: name, stays: make(map[chain.Address]history, len(rows)), absent: access.Absences{}, unsaved: map[chain.Address]bool{}}
 	for _, r := range rows {
 		if r.over {
-			l.ended[r.account] = append(l.ended[r.account], r.stay)
-		} else {
-			l.joined[r.account] = r.joined
+			l.stays[r.account] = l.stays[r.account].with(r.stay)
+		}
+	}
+	for _, r := range rows {
+		switch stays := l.stays[r.account]; {
+		case r.over:
+		case r.account == anybody:
+			l.fault = &r.joined
+		case slices.ContainsFunc(stays, func(s stay) bool { return s.joined == r.joined }):
+			l.absent[r.account] = time.Now()
+		default:
+			l.stays[r.account] = stays.with(stay{r.joined, forever, certain})
 		}
 	}
 	return l, err
 }
 
-// save replaces the rows of the accounts that have changed.
+// save replaces the rows of the accounts that have changed. The table joined has the stays without an end, and the start of each absent one's last.
 func (l *memberList) save(ctx context.Context, db *DB, tx transaction) error {
 	var keys, joined, ended [][]any
 	for account := range l.unsaved {
 		keys = append(keys, []any{l.name, account[:]})
-		if at, known := l.joined[account]; known {
-			joined = append(joined, []any{l.name, account[:], int64(at.Locked), int64(at.Time)})
+		stays := l.stays[account]
+		if account == anybody && l.fault != nil {
+			stays = history{{*l.fault, forever, certain}}
 		}
-		for _, s := range l.ended[account] {
-			ended = append(ended, []any{l.name, account[:], int64(s.joined.Locked), int64(s.joined.Time), int64(s.left.Locked), int64(s.left.Time), string(s.doubt)})
+		for i, s := range stays {
+			row := []any{l.name, account[:], int64(s.joined.Locked), int64(s.joined.Time)}
+			if s.left == forever || i == len(stays)-1 && !l.absent[account].IsZero() {
+				joined = append(joined, row)
+			}
+			if s.left != forever {
+				ended = append(ended, append(row, int64(s.left.Locked), int64(s.left.Time), string(s.doubt)))
+			}
 		}
 	}
 	clear(l.unsaved)
@@ -229,7 +218,7 @@ func wholeUntil(ctx context.Context, tx transaction, name string, leftOff Moment
 }
 
 // beginMemberList saves the present members of a new endpoint's group, unless it has a list. The file may be half written by the Writer's next transaction.
-func (db *DB) beginMemberList(ctx context.Context, tx transaction, name string) error {
+func (db *DB) beginMemberList(ctx context.Context, tx transaction, name string, added Moment) error {
 	if begun, err := hasMemberList(ctx, tx, name); err != nil || begun || name == "" {
 		return err
 	}
@@ -238,8 +227,11 @@ func (db *DB) beginMemberList(ctx context.Context, tx transaction, name string) 
 		return err
 	}
 	group, sound := db.groups.Latest().Find(name)
-	l.applyDates(group)
-	l.follow(group, sound, Moment{})
+	var edits []edit
+	if group != nil {
+		edits = []edit{{group: group, seen: look{window{added, added}, time.Now()}}}
+	}
+	l.follow(edits, sound, Moment{}, Moment{})
 	return l.save(ctx, db, tx)
 }
 
@@ -255,7 +247,7 @@ func (a *audience) followGroups(ctx context.Context, tx transaction, before *aud
 			return err
 		}
 		for _, end := range a.lists[name].absent {
-			if a.expires.IsZero() || end.Before(a.expires) {
+			if a.lists[name].fault == nil && (a.expires.IsZero() || end.Before(a.expires)) {
 				a.expires = end
 			}
 		}
@@ -272,34 +264,28 @@ func (a *audience) followGroups(ctx context.Context, tx transaction, before *aud
 	return err
 }
 
-// followGroup counts an edit from when this process saw it, or else from its date in the file. Any other leaves a doubt.
+// followGroup returns a group's list, as it is after the edits.
 func (a *audience) followGroup(ctx context.Context, tx transaction, before *audience, name string, p *Progress) (list *memberList, err error) {
-	list = before.lists[name]
-	begun := true
-	if list == nil || len(list.joined) == 0 {
-		if begun, err = hasMemberList(ctx, tx, name); err != nil {
+	stored := Moment{p.RunningSeq(p.Locked), p.Time}
+	if list = before.lists[name]; list == nil || len(list.stays) == 0 && list.fault == nil {
+		if begun, err := hasMemberList(ctx, tx, name); err != nil {
 			return nil, err
+		} else if !begun { // Those of the first reading have always been members.
+			stored = Moment{}
 		}
 		if list, err = loadMemberList(ctx, tx, name); err != nil {
 			return nil, err
 		}
 	}
-	now := Moment{p.RunningSeq(p.Locked), p.Time}
-	if fault, found := list.joined[anybody]; found || !begun { // Those of the first reading have always been members.
-		now = fault
-	}
-	group, sound := a.groups.Find(name)
-	list.replay(a.edits[name], group, now, p)
-	list.settleDoubts(group)
-	if list.applyDates(group); !list.compared && sound && begun && now != (Moment{}) {
-		whole, err := wholeUntil(ctx, tx, name, now, &p.Numbering)
-		if err != nil {
+	stored = *cmp.Or(list.fault, &stored)
+	whole := stored
+	if !list.compared {
+		if whole, err = wholeUntil(ctx, tx, name, stored, &p.Numbering); err != nil {
 			return nil, err
 		}
-		list.doubtUndated(group, now, whole)
 	}
-	list.compared = list.compared || sound
-	list.follow(group, sound, now)
+	_, sound := a.groups.Find(name)
+	list.follow(a.edits[name], sound, stored, whole)
 	if err := list.save(ctx, a.db, tx); err != nil || !list.compared {
 		return list, err
 	}

@@ -40,12 +40,12 @@ var messageColumns = []string{"endpoint", "sequence", "id", "type", "seq", "time
 
 // refresh reads the endpoints, if they or their groups have changed.
 // It looks at the groups' files after the payments have arrived, so it knows every member that was added before one of them was made.
-func (o *outbox) refresh(ctx context.Context, tx transaction, version uint64, p *Progress) (changed bool, err error) {
+func (o *outbox) refresh(ctx context.Context, tx transaction, version uint64, w *Writer) (changed bool, err error) {
 	groups, edits := o.audience.db.edits.read(o.groups)
 	if o.audience.isCurrent(version, groups) {
 		return false, nil
 	}
-	o.audience, err = o.audience.next(ctx, tx, groups, edits, version, p)
+	o.audience, err = o.audience.next(ctx, tx, groups, edits, version, &w.progress, w.view(tx))
 	if o.owing = true; err == nil {
 		err = o.releaseWithheld(ctx, tx)
 	}

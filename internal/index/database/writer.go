@@ -165,7 +165,7 @@ func (w *Writer) begin(ctx context.Context, tx transaction) error {
 		}
 	}
 	w.outbox.numbering = &w.progress.Numbering
-	changed, err := w.outbox.refresh(ctx, tx, endpointsVersion, p)
+	changed, err := w.outbox.refresh(ctx, tx, endpointsVersion, w)
 	if w.rechecked = nil; changed && err == nil {
 		w.rechecked, err = w.askForRechecks(ctx, tx)
 	}
