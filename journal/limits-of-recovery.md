@@ -88,6 +88,8 @@ Each row has two histories in which the program holds and hears the same. It mus
 | A validator fails between a lane's check and the epoch's end | It signs the handover a moment later. | It dies in that moment. It cannot sign earlier, since the handover names the epoch's last block, and promises to pledge nothing after it. |
 | A bad sector stops a validator whose vote is needed | The sector held nothing that matters. | It held the only copy of a locked block. So this one stops in both. |
 
+`TestKnownIssueAnchorsThatGoBackWithTheirDisksUndoAFinalPayment` and `TestKnownIssueAMajorityOutOfReachRunsOnAfterTheEnd` show the second and the third.
+
 Two partitions of one disk pass for two volumes. Linux could show that for plain partitions, but not what a hypervisor or a storage array puts into one snapshot, so we added no such check.
 An anchor on tmpfs cannot go back in time, but is lost at a reboot. It is logged and not refused, since rehearsals without root have no other second file system.
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/protocol/chainlog"
 	"kestrel/internal/protocol/raftlog"
 	"kestrel/internal/protocol/recovery"
@@ -292,4 +293,20 @@ func TestCrashesJustAsANeededNewcomerRejoinsNeedNoOrder(t *testing.T) {
 		c.restartProcess(n)
 	}
 	c.expectProgress()
+}
+
+func TestKnownIssueAnchorsThatGoBackWithTheirDisksUndoAFinalPayment(t *testing.T) {
+	t.Parallel()
+	c := anchoredCluster(t, 3)
+	images, anchors := []*store.Memory{c.nodes[0].memory.Clone(), c.nodes[1].memory.Clone()}, []signstate.State{*c.anchorOf(0), *c.anchorOf(1)}
+	c.payFinally(c.nodes[0])
+	final := c.nodes[0].locked()
+	c.blackOut()
+	clear(c.locked)
+	for v, image := range images {
+		*c.anchorOf(chain.Validator(v)) = anchors[v]
+		c.start(chain.Validator(v), image)
+	}
+	c.run(10 * time.Second)
+	knownissue.Expect(t, "they lock another chain", c.nodes[0].Replica.Forks().Contradicts(final.Seq, final.Hash))
 }

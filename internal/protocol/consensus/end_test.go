@@ -6,6 +6,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/state/store"
 )
 
@@ -55,4 +56,15 @@ func TestAValidatorThatKnowsOfATrueEndCatchesUpAcrossEpochsButNeverVotes(t *test
 	c.run(3 * time.Second)
 	c.expect(n.locked().Seq > c.nodes[0].Network.Base.Seq, "it has locked only %d", n.locked().Seq)
 	c.expect(!n.View().Voting && len(n.log.VotesToTell()) == 0, "it votes")
+}
+
+func TestKnownIssueAMajorityOutOfReachRunsOnAfterTheEnd(t *testing.T) {
+	t.Parallel()
+	c := latestCluster(t, 3)
+	c.isolate(c.nodes[2])
+	c.check(c.nodes[2].Replica.Ending().Take(api.EndParams{End: c.EndProof().Append(nil)}))
+	c.run(3 * time.Second)
+	before := c.nodes[0].locked().Seq
+	c.run(3 * time.Second)
+	knownissue.Expect(t, "it locks blocks that no successor will have", c.nodes[0].locked().Seq > before)
 }
