@@ -34,6 +34,7 @@ type pool struct {
 	askingSuccessor singleFlight
 	watches         []*watch // by URL
 	declines        recentDeclines
+	drawn           drawnAttempts
 	sales           openSales
 	// limited says that one of the nodes keeps accounts private.
 	limited atomic.Bool

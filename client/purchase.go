@@ -104,7 +104,7 @@ var (
 type DeclinedError struct {
 	// Receipt is final.
 	Receipt Receipt
-	// isNews says that the decline came during the call that reports it.
+	// isNews says that no attempt from before the call can have followed the decline.
 	isNews bool
 }
 

@@ -60,7 +60,7 @@ func (c *Client) Lanes() (lanes []chain.Validator) {
 }
 
 // Relay is [Client.Pay] for a purchase that another has signed. If a lane fails, it turns to the others that were signed for.
-// A second tap on a request that the account has paid gets the first one's receipt.
+// A second tap on a request that the account has paid gets the first one's receipt. A first tap's decline may be undecided: see [Client.ResolveAttempt].
 // The purchase is the wallet's word, so check the receipt with [chain.Request.PaidBy].
 func (c *Client) Relay(ctx context.Context, signed SignedPurchase, level chain.Level) (Receipt, error) {
 	var payments presigned

@@ -13,7 +13,7 @@ import (
 // PurchaseFor returns a purchase by which a payer pays a request, for a wallet that signs now and sends later. Others use
 // [Client.PayRequest], which also knows what became of the attempts of other processes.
 //
-// For a request that lasts under a minute, the same payer gets the same purchase until this client has seen that declined. For a longer one
+// For a request that lasts under a minute, this client gives a payer the same purchase until it has seen that declined. For a longer one
 // each call makes a new attempt, and once one is paid the others are declined. For a reusable one, each call makes a new payment.
 func (c *Client) PurchaseFor(ctx context.Context, request chain.Request, payer chain.Address) (Purchase, error) {
 	if setsOwnExpiry(request) && c.checkRequest(request) == nil {
@@ -36,10 +36,27 @@ func (c *Client) purchaseFor(ctx context.Context, request chain.Request, payer c
 		if a.Fence == 0 && (a.Retry > 0 || request.Open || request.IsLasting() || request.IsReusable()) {
 			a.Fence = c.FenceFor(ctx, request, payer)
 		}
+		if a.Fence != 0 && hasAttempts(request) {
+			return c.drawAttempt(ctx, request, a, lifetime)
+		}
 		if purchase, err := c.attempt(ctx, request, a, lifetime); err != nil || !request.Salt.MarksRequest() || !c.nodes.declines.has(purchase.ID()) {
 			return purchase, err
 		}
 	}
+}
+
+// drawAttempt gives an attempt a random retry, so that nobody can have made it before, or foreseen the fence that its decline puts up.
+func (c *Client) drawAttempt(ctx context.Context, request chain.Request, a chain.Attempt, lifetime time.Duration) (Purchase, error) {
+	key := request.FenceKey(a.Payer)
+	if latest, found := c.nodes.drawn.find(key); found && !request.IsLasting() && latest.Fence() == a.Fence && !c.nodes.declines.has(latest.ID()) {
+		return latest, nil
+	}
+	a.Retry = newRetry()
+	purchase, err := c.attempt(ctx, request, a, lifetime)
+	if err == nil {
+		c.nodes.drawn.add(key, purchase)
+	}
+	return purchase, err
 }
 
 // clockTolerance is how far a shop's idea of the chain's time may be ahead of a wallet's.

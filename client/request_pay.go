@@ -46,6 +46,7 @@ func (e *RequestPaidError) Unwrap() error { return ErrDeclined }
 // Each error speaks of the request, and not only of this call's attempt. So an [UndecidedError] has no id: call PayRequest or [Client.AwaitRequest] again.
 //
 // A decline is safe as soon as it is final, since it rules out the attempts that earlier calls left undecided: see [chain.Fence].
+// All calls begin a brief request with the same attempt, whose decline may be an old one. So a second follows, and the key signs twice.
 // Before version 5 of the protocol nothing does, so the decline of a link or of a request with a tip is undecided.
 //
 // A reusable request is different: each call is a new payment. Save the purchase that OnAttempt is given, and after a crash
@@ -73,8 +74,8 @@ type requestPayment struct {
 	// fence is what the next attempt names, and retry its number if that is zero.
 	fence chain.Fence
 	retry uint32
-	// began is the chain's time at the first attempt, and calledAt the device's.
-	began, calledAt time.Time
+	// began is the chain's time at the first attempt.
+	began time.Time
 	// skipped is the seq of a decline that said nothing of the request, if that has not been asked about since.
 	skipped uint64
 	patience
@@ -83,7 +84,7 @@ type requestPayment struct {
 func (c *Client) payingRequest(key Signer, request chain.Request, options PayOptions) *requestPayment {
 	options.Level = cmp.Or(options.Level, chain.Final)
 	resolver := requestResolver{Client: c, request: request, payer: key.Account(), level: options.Level}
-	return &requestPayment{requestResolver: resolver, PayOptions: options, key: key, calledAt: time.Now()}
+	return &requestPayment{requestResolver: resolver, PayOptions: options, key: key}
 }
 
 // errTryAgain means that an attempt has failed, and that only another can decide.
@@ -208,7 +209,7 @@ func (r *requestPayment) pay(ctx context.Context) (Receipt, error) {
 		return Receipt{}, err
 	}
 	earlier := r.lookUp(ctx, purchase.ID())
-	if earlier.Outcome == chain.Declined && earlier.Reason != chain.AlreadyPaid && earlier.Reason != chain.RequestCancelled && earlier.Level >= chain.Locked {
+	if earlier.Outcome == chain.Declined && !closesRequest(&earlier) && earlier.Level >= chain.Locked {
 		return Receipt{}, r.moveOn(&earlier)
 	}
 	if r.skipped != 0 && earlier.Level == 0 {
@@ -243,12 +244,13 @@ func (r *requestPayment) afterDecline(ctx context.Context, no *DeclinedError, ac
 		return Receipt{}, cmp.Or(r.bearOvertaking(r.Client, decline), r.moveOn(decline))
 	case decline.PutsUpFence(), r.request.IsReusable(): // The attempt is this call's own, so its decline is news.
 		return Receipt{}, r.tell(decline, no)
+	case decline.Fence() == 0 && r.firstFence() != 0 && !closesRequest(decline): // Any call may have made it, and then another.
+		return Receipt{}, r.moveOn(decline)
 	}
 	if receipt, err := r.after(ctx, no, 0); !errors.Is(err, errStillOpen) {
 		return receipt, err
 	}
-	mayBeOld := !r.request.IsLasting() && r.isEarlier(decline, accepted)
-	if decline.Fence() == 0 && (mayBeOld || r.firstFence() != 0 && (r.retry > 0 || !hasOneFirstAttempt(r.request))) {
+	if decline.Fence() == 0 && !r.request.IsLasting() && r.isEarlier(decline, accepted) {
 		return Receipt{}, r.moveOn(decline)
 	}
 	return Receipt{}, r.tell(decline, r.whileOpen(no))
@@ -261,13 +263,13 @@ func (r *requestPayment) tell(decline *Receipt, err error) error {
 	return err
 }
 
-// isEarlier reports whether a decline is that of an earlier call. No lane accepts a purchase that is settled already.
-// A node could deny both, so where a mistake costs only one more attempt, the device's clock is heard too.
+func closesRequest(decline *Receipt) bool {
+	return decline.Reason == chain.AlreadyPaid || decline.Reason == chain.RequestCancelled
+}
+
+// isEarlier reports whether a decline is that of an earlier call, on a chain without fences. No lane accepts a purchase that is settled already.
 func (r *requestPayment) isEarlier(decline *Receipt, accepted bool) bool {
 	slot, began := decline.Proof.Headers[0].Slot, chain.SlotAt(r.began)
-	if r.firstFence() != 0 {
-		began = max(began, chain.SlotAt(r.calledAt)-1)
-	}
 	return slot < began || !accepted && (r.retry == 0 || slot <= began+1)
 }
 

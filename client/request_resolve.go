@@ -12,27 +12,63 @@ import (
 // ResolveAttempt says what the failure of one attempt, as [Client.Track] or [Client.Await] gave it, means for its request.
 // Its results are those of [Client.PayRequest], so a receipt is that of another attempt by the same account. If the request is open,
 // and the failure does not rule out the account's other attempts, that is an *[UndecidedError].
-// So is a decline from before the call that gave it, since a later attempt may be on its way. [Client.CancelPayment] settles that.
+// So is a decline that may be old, since a later attempt may be on its way. It is known to be new only if the attempt names a fence, is this client's
+// latest from [Client.PurchaseFor] or a card, and was paid for the first time. So the first decline at a brief request for a fixed amount is undecided,
+// and a second tap decides, as [Client.CancelPayment] does.
 //
 // It returns the failure as it is if that leaves the attempt itself open, or if the purchase is no attempt at a request that is paid once.
 func (c *Client) ResolveAttempt(ctx context.Context, attempt Purchase, level chain.Level, failure error) (Receipt, error) {
 	return c.resolve(ctx, attempt, level, failure, 0)
 }
 
+// resolveBy has the key call off the payer's other attempts, if a decline would otherwise stay undecided.
+func (c *Client) resolveBy(ctx context.Context, key Signer, attempt Purchase, level chain.Level, failure error, seq uint64) (Receipt, error) {
+	receipt, err := c.resolve(ctx, attempt, level, failure, seq)
+	decline, declined := errors.AsType[*DeclinedError](failure)
+	if _, undecided := errors.AsType[*UndecidedError](err); !undecided || !declined || !SafeToPayAfresh(failure) || hasSignedAlready(key) {
+		return receipt, err
+	}
+	request, _ := requestOf(attempt)
+	receipt, end := c.CancelPayment(ctx, key, request, level)
+	if withdrawal, ok := errors.AsType[*DeclinedError](end); ok && withdrawal.Receipt.PutsUpFence() {
+		return Receipt{}, &DeclinedError{Receipt: decline.Receipt, isNews: true}
+	} else if end == nil || SafeToPayAfresh(end) {
+		return receipt, end
+	}
+	return Receipt{}, err
+}
+
+// hasSignedAlready reports whether a signer stands for a key that has left, so that it can sign no other purchase.
+func hasSignedAlready(key Signer) bool {
+	switch key.(type) {
+	case presigned, CardTap:
+		return true
+	}
+	return false
+}
+
 // resolve also takes how far the node had got that gave the failure.
 func (c *Client) resolve(ctx context.Context, attempt Purchase, level chain.Level, failure error, seq uint64) (Receipt, error) {
-	request, _, ok := attempt.Request()
-	if request.ChainID = attempt.ChainID; !ok || !hasAttempts(request) || verdictOn(failure).Why == "" {
+	request, ok := requestOf(attempt)
+	decline, declined := errors.AsType[*DeclinedError](failure)
+	if !ok || verdictOn(failure).Why == "" || declined && decline.isNews && decline.Receipt.PutsUpFence() {
 		return Receipt{}, failure
 	}
 	r := requestResolver{Client: c, request: request, payer: attempt.Payer, level: level}
 	receipt, err := r.after(ctx, failure, seq)
 	if !errors.Is(err, errStillOpen) {
 		return receipt, err
-	} else if decline, ok := errors.AsType[*DeclinedError](failure); ok && !decline.isNews {
+	} else if declined && !decline.isNews {
 		return Receipt{}, othersMayPay(failure)
 	}
 	return Receipt{}, r.whileOpen(failure)
+}
+
+// requestOf returns the request that a purchase is one of several possible attempts at.
+func requestOf(attempt Purchase) (_ chain.Request, isAttempt bool) {
+	request, _, ok := attempt.Request()
+	request.ChainID = attempt.ChainID
+	return request, ok && hasAttempts(request)
 }
 
 // hasAttempts reports whether one payer's purchases with different ids may pay the request, so that none of them speaks for it.

@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"errors"
+	"sync"
 	"testing"
 	"time"
 
@@ -10,7 +11,6 @@ import (
 	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/internal/lab/chaintest"
-	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/node/rpc"
 )
@@ -21,6 +21,20 @@ func (f *fixture) signedAt(request chain.Request) client.SignedPurchase {
 	must(f.t, err)
 	signed, err := client.SignOffline(f.ctx, f.AccountKeys[0], purchase, f.Client.Lanes()...)
 	must(f.t, err)
+	return signed
+}
+
+// declinedAt taps at a gate until that has a no. Anybody may have made a plain first attempt before, so its decline is undecided.
+func (f *fixture) declinedAt(request chain.Request) client.SignedPurchase {
+	signed := f.signedAt(request)
+	if signed.Purchase.Fence() == 0 {
+		_, undecided := errors.AsType[*client.UndecidedError](errorOf(f.Relay(f.ctx, signed, chain.Final)))
+		equal(f.t, undecided, true)
+		signed = f.signedAt(request)
+	}
+	_, err := f.Relay(f.ctx, signed, chain.Final)
+	equal(f.t, declinedFor(err), chain.InsufficientFunds)
+	equal(f.t, client.SafeToPayAfresh(err), true)
 	return signed
 }
 
@@ -77,8 +91,7 @@ func TestAnAttemptThatFailsSpeaksOfItsRequest(t *testing.T) {
 
 func TestAnOldDeclineDoesNotHideALaterPayment(t *testing.T) {
 	forEachSale(t, chaintest.Funds+1, func(t *testing.T, f *fixture, request chain.Request) {
-		first := f.signedAt(request)
-		equal(t, declinedFor(errorOf(f.Relay(f.ctx, first, chain.Final))), chain.InsufficientFunds)
+		first := f.declinedAt(request)
 		f.topUp()
 		paid, err := f.Relay(f.ctx, f.signedAt(request), chain.Final)
 		must(t, err)
@@ -90,8 +103,7 @@ func TestAnOldDeclineDoesNotHideALaterPayment(t *testing.T) {
 
 func TestAnOldDeclineIsNoAnswerAboutAnOpenRequest(t *testing.T) {
 	forEachSale(t, chaintest.Funds+1, func(t *testing.T, f *fixture, request chain.Request) {
-		first := f.signedAt(request)
-		equal(t, client.SafeToPayAfresh(errorOf(f.Relay(f.ctx, first, chain.Final))), true)
+		first := f.declinedAt(request)
 		staysUndecided := func() {
 			t.Helper()
 			_, own := f.Await(f.ctx, first.Purchase.ID(), chain.Final)
@@ -141,25 +153,66 @@ func TestANodeThatTellsAnEarlyTimeCannotCallAPaidRequestExpired(t *testing.T) {
 	})
 }
 
-func TestKnownIssueASlowClockLetsANodePassOffAnOldDecline(t *testing.T) {
-	memnet.Test(t, func(t *testing.T) {
-		f := startForgetful(t, 1000, rpc.Limits{})
-		f.skip(8 * time.Second)
-		request := f.sell(client.Sale{Amount: chaintest.Funds + 1})
-		equal(t, declinedFor(errorOf(f.payRequest(0, request, 0))), chain.InsufficientFunds)
-		f.topUp()
-		must(t, errorOf(f.payRequest(0, request, 0)))
-		liar := f.alteringAt(f.altering(api.MethodRequest, callingOpen), api.MethodStatus, func(result any) any {
-			result.(map[string]any)["slot"] = chain.SlotAt(time.Now())
-			return result
+// The chain is ahead of the device's clock, or the decline is only just final. A node agrees with that clock, and calls every send accepted.
+func TestNoClockLetsANodePassOffAnOldDecline(t *testing.T) {
+	for _, slow := range []time.Duration{0, 8 * time.Second} {
+		memnet.Run(t, slow.String(), func(t *testing.T) {
+			f := startForgetful(t, 1000, rpc.Limits{})
+			f.skip(slow)
+			request, key := f.sell(client.Sale{Amount: chaintest.Funds + 1}), f.AccountKeys[0]
+			first := f.signedAt(request)
+			equal(t, errorOf(f.Relay(f.ctx, first, chain.Final)) != nil, true)
+			f.topUp()
+			must(t, errorOf(f.Relay(f.ctx, f.signedAt(request), chain.Provisional)))
+			liar := f.alteringAt(f.altering(api.MethodRequest, callingOpen), api.MethodStatus, func(result any) any {
+				result.(map[string]any)["slot"] = chain.SlotAt(time.Now())
+				return result
+			})
+			f.connectTo(f.alteringAt(liar, api.MethodSend, func(result any) any {
+				result.(map[string]any)["acceptance"] = api.Acceptance{LastSlot: chain.SlotAt(time.Now().Add(slow)) + 2}
+				return result
+			}))
+			ctx, cancel := context.WithTimeout(f.ctx, 5*time.Second)
+			defer cancel()
+			var calls sync.WaitGroup
+			for name, call := range map[string]func() (client.Receipt, error){
+				"PayRequest": func() (client.Receipt, error) { return f.PayRequest(ctx, key, request, client.PayOptions{}) },
+				"Pay":        func() (client.Receipt, error) { return f.Pay(ctx, key, first.Purchase, chain.Final) },
+				"Relay":      func() (client.Receipt, error) { return f.Relay(ctx, first, chain.Final) },
+			} {
+				calls.Go(func() {
+					if _, err := call(); client.SafeToPayAfresh(err) {
+						t.Errorf("%s: %v", name, err)
+					}
+				})
+			}
+			calls.Wait()
 		})
-		f.connectTo(f.alteringAt(liar, api.MethodSend, func(result any) any {
-			result.(map[string]any)["acceptance"] = api.Acceptance{LastSlot: chain.SlotAt(time.Now())}
-			return result
-		}))
-		ctx, cancel := context.WithTimeout(f.ctx, 5*time.Second)
-		defer cancel()
-		_, err := f.PayRequest(ctx, f.AccountKeys[0], request, client.PayOptions{})
-		knownissue.Expect(t, "a paid request is called declined", client.SafeToPayAfresh(err))
+	}
+}
+
+func TestAFastClockLeavesNoDeclineUndecided(t *testing.T) {
+	forEachSale(t, chaintest.Funds+1, func(t *testing.T, f *fixture, request chain.Request) {
+		f.BetweenSteps(func() { f.Ahead -= 3 * time.Second })
+		time.Sleep(5 * time.Second)
+		f.declinedAt(request)
+		purchase, err := f.PurchaseFor(f.ctx, request, f.Address(2))
+		must(t, err)
+		_, err = f.Pay(f.ctx, f.AccountKeys[2], purchase, chain.Final)
+		equal(t, declinedFor(err), chain.InsufficientFunds)
+		equal(t, client.SafeToPayAfresh(err), true)
+	})
+}
+
+func TestPayRulesOutTheAttemptsThatFollowedAnOldDecline(t *testing.T) {
+	forEachSale(t, chaintest.Funds+1, func(t *testing.T, f *fixture, request chain.Request) {
+		first := f.declinedAt(request)
+		f.topUp()
+		heldBack := f.signedAt(request)
+		_, err := f.Pay(f.ctx, f.AccountKeys[0], first.Purchase, chain.Final)
+		equal(t, declinedFor(err), chain.InsufficientFunds)
+		equal(t, client.SafeToPayAfresh(err), true)
+		equal(t, errorOf(f.Relay(f.ctx, heldBack, chain.Final)) != nil, true)
+		equal(t, f.has(cafe), 0)
 	})
 }

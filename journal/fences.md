@@ -84,8 +84,7 @@ and only a decline from then on counts. A run without declines does nothing more
 
 ## What is left
 
-- Whether a brief request's first decline is the call's own is judged by the chain's time and the device's clock. A lying node together with a slow clock can pass an old one off as new.
-- A link or a capture waits for a proof of the chain's time, so that it cannot outlast a fence. A printed code does not, since that would cost a first tap a round trip. A lying node together with a clock that is over 30 s fast can stretch its attempt.
+- A brief request's first decline takes [a second attempt](bugs/a-clock-dated-a-decline.md), since only a clock could tell whether it is the call's own.
 - A payout's [wait](#a-payouts-rows-wait-instead) rests on the time that the earlier run was told. A node that set it ahead can stretch that run's attempts.
 
 A key with a list of payees cannot read its account, so at first it could not read a printed code's fence at private nodes, and was undecided there for 90 s after a decline.

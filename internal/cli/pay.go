@@ -184,7 +184,12 @@ func (p *payCommand) payOrder(ctx context.Context, c *client.Client, key client.
 	view.attempt(purchase)
 	for step, err := range c.TrackTo(ctx, key, purchase, chain.Level(p.Wait)) {
 		if err != nil {
-			if receipt, err = c.ResolveAttempt(ctx, purchase, chain.Level(p.Wait), err); err == nil { // A library may have saved an attempt at a request.
+			if errors.Is(err, client.ErrDeclined) && purchase.Salt.MarksRequest() { // A library may have saved an attempt at a request.
+				receipt, err = c.Pay(ctx, key, purchase, chain.Level(p.Wait))
+			} else {
+				receipt, err = c.ResolveAttempt(ctx, purchase, chain.Level(p.Wait), err)
+			}
+			if err == nil {
 				view.paidEarlier(&receipt)
 			}
 			return receipt, err
@@ -208,7 +213,7 @@ type payView struct {
 func (v *payView) attempt(purchase client.Purchase) {
 	about := describePurchase(&purchase.Purchase, v.currency)
 	if v.report.ID != (chain.ID{}) {
-		about = "  declined earlier, so trying again\n"
+		about = "  that attempt has failed, perhaps in an earlier run, so trying again\n"
 	}
 	v.purchase, v.report.ID, v.began = purchase, purchase.ID(), time.Now()
 	_, _ = fmt.Fprintf(v.out, "%sPurchase %v\n", about, purchase.ID())

@@ -114,22 +114,18 @@ type cardSale struct {
 	screen  *tillScreen
 	card    *simcard.Card
 	request chain.Request
-	// tapped is the latest tap, which began in this slot.
+	// tapped is the latest of so many taps.
 	tapped chain.ID
-	began  chain.Slot
+	taps   int
 	// notTaken is why this run has no tap, though it has a card.
 	notTaken error
 }
 
 func (s *cardSale) tap(ctx context.Context) error {
-	now, err := s.client.Time(ctx)
-	if err != nil {
-		return err
-	}
 	defer s.card.Leave()
 	tap, err := s.till.Take(ctx, shownCard{s.card, s.screen.progress}, s.request)
 	if err == nil {
-		s.tapped, s.began = tap.Purchase.ID(), chain.SlotAt(now)
+		s.tapped, s.taps = tap.Purchase.ID(), s.taps+1
 		s.screen.begin(s.tapped, tap.Purchase, "The card has left.")
 	}
 	return err
@@ -146,17 +142,21 @@ func (s *cardSale) hear(ctx context.Context, event client.TapEvent) {
 	}
 	s.screen.mu.Lock()
 	defer s.screen.mu.Unlock()
-	if event.Err != nil && s.wasDeclinedEarlier(failure) && s.tap(ctx) == nil {
+	if s.needsAnotherTap(failure, event.Err) && s.tap(ctx) == nil {
 		delete(s.screen.open, id)
 		return
 	}
 	s.screen.show(id, event)
 }
 
-// wasDeclinedEarlier reports whether the latest tap has only repeated an earlier run's decline, whose cause may have gone.
-func (s *cardSale) wasDeclinedEarlier(failure error) bool {
-	decline, declined := errors.AsType[*client.DeclinedError](failure)
-	return declined && decline.Receipt.ID == s.tapped && decline.Receipt.Reason != chain.AlreadyPaid && decline.Receipt.Proof.Headers[0].Slot < s.began-1
+// mostTaps allows for a first tap that every run makes, one that is overtaken, and one that the till sends twice.
+const mostTaps = 4
+
+// needsAnotherTap reports whether the latest tap's decline leaves its request undecided. It may be an earlier run's, whose cause has gone.
+func (s *cardSale) needsAnotherTap(ofTap, ofRequest error) bool {
+	decline, declined := errors.AsType[*client.DeclinedError](ofTap)
+	_, undecided := errors.AsType[*client.UndecidedError](ofRequest)
+	return declined && undecided && decline.Receipt.ID == s.tapped && s.taps < mostTaps
 }
 
 // end returns what the exit code speaks of. If the card has not signed, a saved tap at the same request takes the new one's place.

@@ -15,7 +15,6 @@ The branches for versions that take no payments are gone from requests, captures
 
 **Cost.** A client's first use of a printed code takes one more round trip. In version 4 each use does, and each attempt at a link. `NewRequest` no longer refuses a link on a chain that takes no payments anyway.
 
-**Still open.** The first attempt at a request that lasts under a minute is the same for every call, so only the time tells its decline from an old one. With a slow device's clock, a lying node can pass off an old one
-(`TestKnownIssueASlowClockLetsANodePassOffAnOldDecline`). A second, fenced attempt after every such decline would end that, at the price of a second prompt and a second decline.
+**What was left.** A node could still pass off an old decline as new: see [its own entry](a-clock-dated-a-decline.md).
 
 **Tests.** `TestANodeThatHidesTheProtocolHidesNoPayment`, `TestANodeThatHidesTheProtocolGetsNoUseOfACodeWithoutAFence`, `TestALateTimeLetsNoAttemptOutlastAFence`, and their like in `request-pay.test.ts`.

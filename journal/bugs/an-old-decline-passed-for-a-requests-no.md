@@ -15,4 +15,6 @@ While the request is open, any other decline is undecided. The note travels in t
 **Cost.** Paying a saved attempt that was declined earlier is undecided while its request is open: `PayRequest` or `CancelPayment` settles it. On a device whose clock is over a second fast, so is a fresh decline of `Pay` or `Relay` at a request.
 Without the device's clock, one node that told an early time and invented an acceptance would get the false no back.
 
+The clocks have [since gone](a-clock-dated-a-decline.md).
+
 **Tests.** `TestAnOldDeclineIsNoAnswerAboutAnOpenRequest`, and "a gate is told of the request" in `request-pay.test.ts`.

@@ -12,4 +12,4 @@
 
 **Cost.** A round trip before the first signature for a brief request, unless the key is in memory or the call is `Tap`. An earlier decline costs one question, in place of a signature and three calls.
 
-**Test.** `TestATapPromptsOnceHoweverManyWereDeclined`, and its like in the SDK.
+**Test.** `TestALaterTapPromptsOnceHoweverManyWereDeclined`, and its like in the SDK.

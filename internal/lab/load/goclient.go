@@ -129,7 +129,12 @@ func (l *Load) payBy(ctx context.Context, wallet *client.Client, p *purchase, ho
 			return l.watchSend(p, nodes[node], payment)
 		},
 		Ask: func(node int, question api.PaymentParams) func(*api.Payment, error) {
-			return l.watchQuestion(p, nodes[node], question)
+			hear := l.watchQuestion(p, nodes[node], question)
+			return func(answer *api.Payment, err error) {
+				if hear(answer, err); err == nil && answer.State == api.StateFinal && answer.Proof != nil && answer.Receipt.Outcome == chain.Declined {
+					cancel() // The client would go on with a withdrawal, which is in no schedule.
+				}
+			}
 		},
 	})
 	key, terms := l.signer(p.Payer), l.terms(&p.Order)

@@ -38,6 +38,7 @@ import { Agreement, type Found, type Said, agreedRecords } from "./confirmed.js"
 import { endOf, lineage, takeSuccessor } from "./ending.js";
 import {
   ClosedError,
+  DeclinedError,
   DeniedError,
   MalformedError,
   NO_ID,
@@ -50,6 +51,7 @@ import {
   UndecidedError,
   WrongChainError,
 } from "./errors.js";
+import { putsUpFence } from "./declines.js";
 import { Follower } from "./follower.js";
 import { type Hold, holdKey, isHoldRecord, readHold } from "./hold.js";
 import type { IndexedPayment } from "./index-api.js";
@@ -73,6 +75,7 @@ import {
   checkMembers,
   checkSwitches,
 } from "./options.js";
+import { AbsentCard } from "./p256.js";
 import {
   type CaseOrder,
   type Freezes,
@@ -110,6 +113,7 @@ import {
   type PayOptions,
   type RequestCalls,
   RequestPayment,
+  newRetry,
   isUnrecorded,
   nextAttempt,
   readPayOptions,
@@ -129,7 +133,7 @@ import { type RequestQuestion, Till } from "./till.js";
 import { Timekeeper } from "./timekeeper.js";
 import { BRIEFLY_MS, Tour, promptly } from "./tour.js";
 import { checkNodeUrl, redact } from "./url.js";
-import { verdictOn } from "./verdict.js";
+import { safeToPayAfresh, verdictOn } from "./verdict.js";
 import { abortable, withTimeout, within } from "./wait.js";
 
 const ACT_LIFETIME_MS = 3_600_000;
@@ -340,14 +344,16 @@ export class Client {
    * Returns a purchase by which a payer pays a request, for a wallet that signs now and sends later. Others use
    * `payRequest`, which also knows what became of the attempts of other processes. It needs the chain's time.
    *
-   * For a request that lasts under a minute, the same payer gets the same purchase until this client has seen that
+   * For a request that lasts under a minute, this client gives a payer the same purchase until it has seen that
    * declined. For a longer one each call makes a new attempt, and once one is paid the others are declined.
    * For a reusable one, each is a new payment.
    *
    * Give it the result of `fenceFor`, and its decline rules out the payer's earlier attempts. Without that, a decline
-   * at a link or with a tip is undecided, and any attempt is `overtaken` for 90 s after one that did name it.
+   * at a link or with a tip is undecided, and any attempt is `overtaken` for 90 s after another client's that did name it.
    */
   purchaseFor(request: PaymentRequest, payer: string, fence = 0): Purchase {
+    fence ||=
+      this.#nodes.declines.requestFence(parseAddress(payer), readRequest(request), this.#nodes.clock.now() ?? 0) ?? 0;
     return this.#purchaseFor(request, payer, fence, PURCHASE_LIFETIME_MS);
   }
 
@@ -387,9 +393,23 @@ export class Client {
     for (let retry = 0; ; retry++) {
       // Every wallet must begin a brief request for a fixed amount with the same attempt.
       const attempt = { retry, fence: retry > 0 || request.open || request.since || isReusable(request) ? fence : 0 };
+      if (attempt.fence && hasAttempts(request))
+        return this.#drawAttempt(request, parseAddress(payer), fence, lifetimeMs);
       const purchase = nextAttempt(request, parseAddress(payer), this.#timekeeper.now(), attempt, lifetimeMs);
       if (!marksRequest(request.salt) || !this.#nodes.declines.has(purchaseId(purchase))) return purchase;
     }
+  }
+
+  /** Gives an attempt a random retry, so that nobody can have made it before, or foreseen the fence that its decline puts up. */
+  #drawAttempt(request: PaymentRequest, payer: Hex, fence: number, lifetimeMs: number): Purchase {
+    const [{ drawn, declines }, key] = [this.#nodes, requestFenceKey(request, payer)];
+    const make = (retry: number) => nextAttempt(request, payer, this.#timekeeper.now(), { retry, fence }, lifetimeMs);
+    const [latest, retry] = [drawn.find(key), newRetry()];
+    const again = latest && !declines.has(latest.id) && make(latest.retry);
+    if (again && purchaseId(again) === latest.id) return again;
+    const purchase = make(retry);
+    drawn.add(key, retry, purchaseId(purchase), performance.now());
+    return purchase;
   }
 
   /**
@@ -420,6 +440,7 @@ export class Client {
    * If the signer fails after a send, it stops sending and waits for what becomes of that one.
    *
    * If the purchase is an attempt at a request, and fails, the result speaks of the request: see `resolveAttempt`.
+   * Where that leaves a decline undecided, it settles that with `cancelPayment`, so the key signs once more.
    */
   async pay(key: Signer, purchase: Purchase, options: LevelOptions = {}): Promise<ProvenReceipt> {
     checkSaved(purchase);
@@ -437,14 +458,26 @@ export class Client {
       return kept.catch((no) => this.#resolve(attempt, no, 0, options));
     }
     const pursuit = this.#paying(key, purchase, signal);
-    return this.#reach(pursuit, level).catch((no) => this.#resolve(attempt, no, pursuit.refusedAt, options));
+    return this.#reach(pursuit, level).catch((no) =>
+      this.#resolve(attempt, no, pursuit.refusedAt, options).catch((end) => {
+        const inDoubt = end instanceof UndecidedError && no instanceof DeclinedError && safeToPayAfresh(no);
+        if (!inDoubt || Array.isArray(key) || key instanceof AbsentCard) throw end;
+        return this.cancelPayment(key, requestOf(attempt)!, options).catch((settled) => {
+          if (settled instanceof DeclinedError && putsUpFence(settled.receipt))
+            throw new DeclinedError(no.receipt, true);
+          throw safeToPayAfresh(settled) ? settled : end;
+        });
+      }),
+    );
   }
 
   /**
    * Says what the failure of one attempt, as `track` or `wait` threw it, means for its request. It ends as `payRequest`
    * does, so a receipt is that of another attempt by the same account. If the request is open, and the failure does not
-   * rule out the account's other attempts, it throws an UndecidedError. It also does for a decline from before the call
-   * that gave it, since a later attempt may be on its way. `cancelPayment` settles that.
+   * rule out the account's other attempts, it throws an UndecidedError. It also does for a decline that may be old, since
+   * a later attempt may be on its way. It is known to be new only if the attempt names a fence, is this client's latest
+   * from `purchaseFor` or a card, and was paid for the first time. So the first decline at a brief request for a fixed
+   * amount is undecided, and a second tap decides, as `cancelPayment` does.
    *
    * It throws the failure as it is if that leaves the attempt itself open, or if the purchase is no attempt at a request that is paid once.
    */
@@ -491,7 +524,8 @@ export class Client {
    * RequestPaidError. Each error speaks of the request, and not only of this call's attempt.
    *
    * A decline is safe as soon as it is final, since it rules out the attempts that earlier calls left undecided.
-   * Before version 5 of the protocol nothing does, so the decline of a link or of a request with a tip is undecided.
+   * All calls begin a brief request with the same attempt, whose decline may be an old one. So a second follows, and the
+   * key signs twice. Before version 5 of the protocol the decline of a link or of a request with a tip is undecided.
    *
    * A reusable request is different: each call is a new payment. Save the purchase that `onAttempt` is given, and after
    * a crash or an UndecidedError give that to `pay`.
@@ -595,7 +629,8 @@ export class Client {
 
   /**
    * Is `pay` for a purchase that another has signed. If a lane fails, it turns to the others that were signed for.
-   * A second tap on a request that the account has paid gets the first one's receipt.
+   * A second tap on a request that the account has paid gets the first one's receipt. A first tap's decline may be
+   * undecided: see `resolveAttempt`.
    * The purchase is the wallet's word, so check the receipt with `paysRequest`.
    */
   async relay(signed: SignedPurchase, options: LevelOptions = {}): Promise<RequestReceipt> {

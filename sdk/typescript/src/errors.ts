@@ -201,7 +201,7 @@ export class DeclinedError extends KestrelError {
   override name = "DeclinedError";
   readonly reason: Reason;
 
-  /** `isNews` says that the decline came during the call that reports it. */
+  /** `isNews` says that no attempt from before the call can have followed the decline. */
   constructor(
     readonly receipt: ProvenReceipt,
     readonly isNews = false,

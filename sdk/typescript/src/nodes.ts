@@ -3,6 +3,7 @@ import type { Anchor, Block, Certificate, EndProof, EpochProof, Genesis, Hex, St
 import { ChainClock, type Instant, TIME_TOLERANCE_MS, readDeviceClocks } from "./clock.js";
 import { Connection, Silence } from "./connection.js";
 import { RecentDeclines } from "./declines.js";
+import { DrawnAttempts } from "./drawn.js";
 import { PayQueue } from "./pay-queue.js";
 import { endOf, lineage, reviewEnd, takeSuccessor, verifyEnd } from "./ending.js";
 import { followEpochs, isOrdinaryRestartAfter } from "./epochs.js";
@@ -82,6 +83,7 @@ export class Nodes {
   /** One of the nodes keeps accounts private. */
   limited = false;
   readonly declines = new RecentDeclines();
+  readonly drawn = new DrawnAttempts();
   /** Which node to use. It starts afresh when the first node answers. */
   advisor: Advisor;
   closed = false;

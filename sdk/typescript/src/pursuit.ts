@@ -98,7 +98,8 @@ export class Pursuit {
   #leftLane: number | undefined;
   /** Set while the questions go to a nearer read node than the latest send did. */
   #askingNearby: Link | undefined;
-  readonly #began = performance.now();
+  /** This client has drawn the attempt, and no call has paid it before. */
+  readonly #own: boolean;
   readonly #nearby = new Nearby();
   readonly #hedger: Hedger;
   readonly #denials = new Denials();
@@ -111,6 +112,7 @@ export class Pursuit {
   ) {
     this.#hedger = new Hedger(tour, wallet?.hedge ?? false);
     this.#restart = tour.nodes.lastRestart;
+    this.#own = !!wallet && tour.nodes.drawn.take(id);
     if (tour.nodes.ahead?.id === id) {
       this.#denials.weigh(id); // A node that lost the race to connect may have taken it.
       this.#lane = tour.nodes.ahead.lane;
@@ -183,19 +185,17 @@ export class Pursuit {
       const verdict = decide({ wanted: level, receipt: step, rival: this.#lostTo(step), looseId });
       if (verdict.answer === "paid") return step;
       if (verdict.why === "rival") throw new SupersededError(step);
-      if (verdict.why) throw new DeclinedError(this.tour.nodes.declines.note(step), this.#isNews(step));
+      if (verdict.why) throw new DeclinedError(this.tour.nodes.declines.note(step), this.#isNews);
       level = verdict.await!;
     }
   }
 
   /**
-   * Whether a decline came after the call began, by both the chain's clock and the device's: a node may tell an early time.
-   * No lane accepts a purchase that is settled already, so the clocks get some slack if one has, or if a send went unanswered.
+   * Whether a decline came after the attempt was drawn, and before any other call could have heard of it.
+   * A lane that answers a first send with a receipt has had the attempt from somebody else.
    */
-  #isNews({ time }: ProvenReceipt): boolean {
-    const slack = this.#sent || (this.#lane !== undefined && this.#detours > 0) ? SLOT_MS + CLOCK_ERROR_MS : 0;
-    const now = Math.max(this.tour.nodes.clock.now() ?? 0, Date.now());
-    return time + slack >= now - (performance.now() - this.#began);
+  get #isNews(): boolean {
+    return this.#own && (!!this.#sent || (this.#lane !== undefined && this.#detours > 0));
   }
 
   /** Whether the receipt is that of a refund which another has overtaken, or before version 5 that of a rival with its id. */

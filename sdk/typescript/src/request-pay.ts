@@ -32,7 +32,7 @@ import {
 } from "./purchase.js";
 import type { Pursuit } from "./pursuit.js";
 import { recordKey } from "./records.js";
-import { RequestResolver, type ResolverCalls, hasAttempts, hasOneFirstAttempt } from "./request-resolve.js";
+import { RequestResolver, type ResolverCalls, hasAttempts } from "./request-resolve.js";
 import { type Attempt, isPlain, isReusable, purchaseOf, requestId } from "./request.js";
 import { type Signer, accountOf } from "./signer.js";
 import type { Timekeeper } from "./timekeeper.js";
@@ -55,7 +55,7 @@ const REQUEST_TABLE = 4;
 const CLOSING_REASONS: unknown[] = ["already_paid", "request_cancelled"];
 
 const keyOf = (request: PaymentRequest) => recordKey(REQUEST_TABLE, bytes32(requestId(request)));
-const newRetry = () => Number(toBigInt(randomBytes(4))) || 1;
+export const newRetry = () => Number(toBigInt(randomBytes(4))) || 1;
 
 /** Checks the options, and returns the two that have defaults. */
 export function readPayOptions(options: PayOptions): { level: Level; extra: bigint } {
@@ -145,8 +145,7 @@ export class RequestPayment {
   readonly #extra: bigint;
   readonly #patience: Patience;
   readonly #resolver: RequestResolver;
-  /** The device's time, and the chain's at the first attempt. */
-  readonly #calledAt = Date.now();
+  /** The chain's time at the first attempt. */
   #began = 0;
   /** The next attempt's number, if it names no fence. */
   #retry = 0;
@@ -261,26 +260,22 @@ export class RequestPayment {
       this.#patience.bearOvertaking(decline);
       return this.#moveOn(decline);
     }
-    // An attempt that names a fence is this call's own, so its decline is news.
-    const speaks = isReusable(request) || (this.fence > 0 && !CLOSING_REASONS.includes(no.reason));
+    // An attempt that names a fence is this call's own, so its decline is news. Any call may have made the others, and then another.
+    const leavesOpen = !CLOSING_REASONS.includes(no.reason);
+    const speaks = isReusable(request) || (this.fence > 0 && leavesOpen);
+    if (!speaks && leavesOpen && this.#firstFence) return this.#moveOn(decline);
     if (!speaks) {
       const paid = await this.#resolver.after(purchase, no, 0);
       if (paid) return paid;
-      const mayBeOld = !request.since && this.#isEarlier(decline, accepted);
-      if (mayBeOld || (this.#firstFence && (this.#retry > 0 || !hasOneFirstAttempt(request))))
-        return this.#moveOn(decline);
+      if (!this.fence && !request.since && this.#isEarlier(decline, accepted)) return this.#moveOn(decline);
     }
     this.options.onDeclined?.(decline);
     throw speaks ? no : this.#resolver.whileOpen(no);
   }
 
-  /**
-   * Whether a decline is that of an earlier call. No lane accepts a purchase that is settled already. A node could
-   * deny both, so where a mistake costs only one more attempt, the device's clock is heard too.
-   */
+  /** Whether a decline is that of an earlier call, on a chain without fences. No lane accepts a purchase that is settled already. */
   #isEarlier({ time }: ProvenReceipt, accepted: boolean): boolean {
-    const began = Math.max(this.#began, this.#firstFence ? this.#calledAt - SLOT_MS : 0);
-    return time + SLOT_MS <= began || (!accepted && (this.#retry === 0 || time <= began + SLOT_MS));
+    return time + SLOT_MS <= this.#began || (!accepted && (this.#retry === 0 || time <= this.#began + SLOT_MS));
   }
 
   /** Looks for an earlier call's receipt. That is only worth a round trip if signing may prompt a person, or such a call is known of. */

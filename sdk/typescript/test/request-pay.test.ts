@@ -49,7 +49,7 @@ test("a wallet is told of the request, and not of one attempt", { timeout: 180_0
 
   const topUp = (to: string) => client.pay(rich, client.prepare({ payer: rich.address, payee: to, amount: 100n }));
 
-  await t.test("a tap prompts once, however many were declined", async (t) => {
+  await t.test("after the first, a tap prompts once, however many were declined", async (t) => {
     t.mock.method(Advisor.prototype, "usualLimit", () => 15_000); // A wallet rather prompts than wait for a slow look-up.
     const [poor, bill] = [sdk.Key.generate(), client.newRequest({ payee, amount: 10n })];
     const tap = async () => {
@@ -61,10 +61,7 @@ test("a wallet is told of the request, and not of one attempt", { timeout: 180_0
       const end = await client.payRequest(key, bill, { onAttempt: (p) => attempts.push(p) }).catch((no) => no.receipt);
       return [end.outcome, asked.size];
     };
-    // After a pause of the machine, a decline can be dated before its call. It then passes for an earlier call's.
-    const [began, first] = [Date.now(), await tap()];
-    const { receipt } = await client.wait(sdk.purchaseId(sdk.purchaseOf(bill, poor.address))).catch((no) => no);
-    assert.deepEqual(first, ["declined", first[1] === 2 && receipt.time + 500 <= began ? 2 : 1]);
+    assert.deepEqual(await tap(), ["declined", 2]); // Any call may have made the first attempt.
     for (let taps = 0; taps < 2; taps++) assert.deepEqual(await tap(), ["declined", 1]);
     await topUp(poor.address);
     assert.deepEqual(await tap(), ["paid", 1]);
@@ -140,6 +137,7 @@ test("a wallet is told of the request, and not of one attempt", { timeout: 180_0
         const purchase = client.purchaseFor(bill, key.address, await client.fenceFor(bill, key.address));
         return sdk.signOffline(key, purchase, client.lanes());
       };
+      if (!bill.since && !bill.open) await assert.rejects(client.relay(await tap(phone)), sdk.UndecidedError);
       const declined = await tap(phone);
       assert.ok(sdk.safeToPayAfresh(await client.relay(declined).catch((no) => no)));
       await topUp(phone.address);
@@ -150,6 +148,31 @@ test("a wallet is told of the request, and not of one attempt", { timeout: 180_0
     };
     const split = { reference: "order 1", parts: [{ payee: rich.address, amount: 1n }] };
     await Promise.all([...sales.slice(0, 3), split, { holdMs: 60_000, lifetimeMs: 86_400_000 }].map(check));
+  });
+
+  await t.test("no clock and no acceptance makes an old decline news", async (t) => {
+    const [poor, bill] = [sdk.Key.generate(), client.newRequest({ payee, amount: 10n })];
+    const first = client.purchaseFor(bill, poor.address);
+    const no = await client.pay(poor, first).catch((no) => no);
+    assert.deepEqual([no.reason, sdk.safeToPayAfresh(no)], ["insufficient_funds", true]);
+    await topUp(poor.address);
+    const paid = await client.pay(poor, client.purchaseFor(bill, poor.address)); // It names the fence of the withdrawal.
+    const [{ call }, { now }, lateMs] = [Connection.prototype, Date, Date.now() - no.receipt.time + 2000];
+    let withdrawals = 0;
+    t.mock.method(Date, "now", () => now() - lateMs);
+    t.mock.method(Connection.prototype, "call", async function (this: Connection, ...asked: Parameters<typeof call>) {
+      const answer: any = await call.apply(this, asked);
+      if (asked[0] === "kestrel_status") return { ...answer, slot: Math.floor(Date.now() / 500) };
+      if (asked[0] === "kestrel_request" && !withdrawals) return { state: "pending", as_of: answer.as_of };
+      if (asked[0] === "kestrel_send" && answer.id !== no.receipt.id) withdrawals++;
+      return asked[0] === "kestrel_send" ? { acceptance: { last_slot: Math.floor(now() / 500) }, ...answer } : answer;
+    });
+    const wallet = await sdk.Client.connect({ urls: devnet.validators });
+    t.after(() => wallet.close());
+    await assert.rejects(wallet.relay(await sdk.signOffline(poor, first, wallet.lanes())), sdk.UndecidedError);
+    assert.equal((await wallet.pay(poor, first)).id, paid.id);
+    withdrawals = 0;
+    assert.equal((await wallet.payRequest(poor, bill)).id, paid.id);
   });
 
   await t.test("a shop cancels its request unless somebody was quicker", async () => {
