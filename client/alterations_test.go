@@ -65,37 +65,40 @@ func (f *forger) each(t *testing.T, check func() error) {
 }
 
 // A question returns what no node may change about a call's result. For a result that is only a node's word, that is nothing.
-type question func(context.Context, *market) any
+type question func(context.Context, *market) (any, error)
 
-func (m *market) gist(r client.Receipt, err error) any {
+func (m *market) gist(r client.Receipt, err error) (any, error) {
 	if err == nil && r.Level == chain.Sealed {
 		err = r.VerifySeal(m.Client.Network())
 	} else if err == nil {
 		_, err = r.Proof.Verify(m.Client.Network(), &r.Receipt.Receipt)
 	}
 	r.Proof, r.Seal = nil, nil
-	return []any{r, outcome(err)}
+	return r, err
 }
 
-func awaitSealed(ctx context.Context, m *market) any {
+func awaitSealed(ctx context.Context, m *market) (any, error) {
 	return m.gist(m.Await(ctx, m.paid.ID(), chain.Sealed))
 }
 
-func awaitFinal(ctx context.Context, m *market) any {
+func awaitFinal(ctx context.Context, m *market) (any, error) {
 	return m.gist(m.Await(ctx, m.paid.ID(), chain.Final))
 }
 
-func awaitExpired(ctx context.Context, m *market) any {
+func awaitExpired(ctx context.Context, m *market) (any, error) {
 	return m.gist(m.Await(ctx, m.expired.ID(), chain.Final))
 }
 
-func payAnew(ctx context.Context, m *market) any {
-	purchase := m.prepare(1, 0)
+func payAnew(ctx context.Context, m *market) (any, error) {
+	purchase, err := m.order(client.Order{Amount: 1})
+	if err != nil {
+		return nil, err
+	}
 	receipt, err := m.Pay(ctx, m.customer, purchase, chain.Provisional)
-	return []any{receipt.ID == purchase.ID(), outcome(err)}
+	return receipt.ID == purchase.ID(), err
 }
 
-func followAPayment(ctx context.Context, m *market) any {
+func followAPayment(ctx context.Context, m *market) (any, error) {
 	paid, err := m.Await(ctx, m.paid.ID(), chain.Final)
 	left := 3
 	for _, failure := range m.Follow(ctx, api.SubscribeParams{FromSeq: paid.Seq, Accounts: []chain.Address{m.shop.Account()}}) {
@@ -103,10 +106,10 @@ func followAPayment(ctx context.Context, m *market) any {
 			break
 		}
 	}
-	return outcome(err)
+	return nil, err
 }
 
-func nodesWord[T any](T, error) any { return nil }
+func nodesWord[T any](T, error) (any, error) { return nil, nil }
 
 var questions = map[string]question{
 	api.MethodNetwork:                awaitFinal,
@@ -120,55 +123,74 @@ var questions = map[string]question{
 	api.MethodAbsence:                awaitExpired,
 	api.MethodSubscribe:              followAPayment,
 	events:                           followAPayment,
-	api.MethodPayment + " declined": func(ctx context.Context, m *market) any {
-		return fmt.Sprint(errorOf(m.Await(ctx, m.declined.ID(), chain.Final)))
+	api.MethodPayment + " declined": func(ctx context.Context, m *market) (any, error) {
+		_, err := m.Await(ctx, m.declined.ID(), chain.Final)
+		return fmt.Sprint(err), err
 	},
-	api.MethodRequest: func(ctx context.Context, m *market) any { return m.gist(m.AwaitRequest(ctx, m.link, chain.Final)) },
-	api.MethodAct:     func(ctx context.Context, m *market) any { return outcome(errorOf(m.Submit(ctx, m.issue))) },
-	api.MethodBalance: func(ctx context.Context, m *market) any {
+	api.MethodRequest: func(ctx context.Context, m *market) (any, error) {
+		paid, err := m.AwaitRequest(ctx, m.link, chain.Final)
+		if paid.Record != nil { // The ledger proves what a node calls pruned.
+			paid, err = m.Await(ctx, paid.ID, chain.Final)
+		}
+		return m.gist(paid, err)
+	},
+	api.MethodAct: func(ctx context.Context, m *market) (any, error) { return nil, errorOf(m.Submit(ctx, m.issue)) },
+	api.MethodBalance: func(ctx context.Context, m *market) (any, error) {
 		balance, err := m.ProvenBalance(ctx, m.customer.Account())
 		balance.Proof, balance.AsOf = nil, api.AsOf{}
-		return []any{balance, outcome(err)}
+		return balance, err
 	},
-	api.MethodRecords: func(ctx context.Context, m *market) any {
+	api.MethodRecords: func(ctx context.Context, m *market) (any, error) {
 		found, err := m.ProvenRecord(ctx, m.link.RecordKey())
 		if errors.Is(err, client.ErrNoRecord) { // Absence has no proof.
 			found, err = m.ProvenRecord(ctx, m.link.RecordKey())
 		}
 		found.Proof, found.AsOf = nil, api.AsOf{}
-		return []any{found, outcome(err)}
+		return found, err
 	},
-	api.MethodRecords + " for a capture": func(ctx context.Context, m *market) any {
+	api.MethodRecords + " for a capture": func(ctx context.Context, m *market) (any, error) {
 		hold, err := m.buy(ctx, client.Order{HoldFor: day, Parts: []chain.Part{{Payee: cafe, Amount: 1}}}, chain.Locked)
 		taken, failure := m.Capture(ctx, m.shop, nil, client.Capture{Hold: hold.ID, All: true}, chain.Provisional)
-		return []any{taken.Amount, taken.Capture().Parts, outcome(cmp.Or(err, failure))}
+		return []any{taken.Amount, taken.Capture().Parts}, cmp.Or(err, failure)
 	},
-	api.MethodBalance + " unproven": func(ctx context.Context, m *market) any { return nodesWord(m.Balance(ctx, cafe, chain.Final)) },
-	api.MethodBalances:              func(ctx context.Context, m *market) any { return nodesWord(m.Balances(ctx, []chain.Address{cafe})) },
-	api.MethodGovernance:            func(ctx context.Context, m *market) any { return nodesWord(m.draftIssue(ctx)) },
+	api.MethodBalance + " unproven": func(ctx context.Context, m *market) (any, error) {
+		return nodesWord(m.Balance(ctx, cafe, chain.Final))
+	},
+	api.MethodBalances: func(ctx context.Context, m *market) (any, error) {
+		return nodesWord(m.Balances(ctx, []chain.Address{cafe}))
+	},
+	api.MethodGovernance: func(ctx context.Context, m *market) (any, error) { return nodesWord(m.draftIssue(ctx)) },
+}
+
+// ask puts a question to a new client of the nodes, and returns its result as text, and whether a caller may act on that.
+func (m *market) ask(question question, urls []string, patience time.Duration, then func(context.Context) error) (result string, decided bool, _ error) {
+	ctx, cancel := context.WithTimeout(m.ctx, patience)
+	defer cancel()
+	config := m.config()
+	config.URLs, config.ChainID = urls, m.Genesis.Network.ID
+	var err error
+	if m.Client, err = client.Connect(ctx, config); err != nil {
+		return "", false, err
+	}
+	defer m.Client.Close()
+	gist, end := question(ctx, m)
+	text, err := json.Marshal([]any{gist, outcome(end)})
+	return string(text), verdictIn(end) != "", cmp.Or(err, then(ctx))
 }
 
 // The first of three nodes alters one answer. The call must give the truth, and the next must work.
 func TestNoAlteredMemberOfAnAnswerIsBelieved(t *testing.T) {
-	for name, ask := range questions {
+	for name, question := range questions {
 		memnet.Run(t, name, func(t *testing.T) {
 			m, liar, want := openMarket(t, newEpoch), new(forger), ""
 			m.stopIndex()
-			m.urls = append([]string{m.altering(strings.Fields(name)[0], liar.alter)}, m.urls...)
-			liar.each(t, func() (err error) {
-				ctx, cancel := context.WithTimeout(m.ctx, 20*time.Second)
-				defer cancel()
-				config := m.config()
-				config.ChainID = m.Genesis.Network.ID
-				if m.Client, err = client.Connect(ctx, config); err != nil {
-					return err
+			urls := append([]string{m.altering(strings.Fields(name)[0], liar.alter)}, m.urls...)
+			liar.each(t, func() error {
+				got, _, err := m.ask(question, urls, 20*time.Second, func(ctx context.Context) error { return errorOf(m.Balance(ctx, cafe, chain.Final)) })
+				if want = cmp.Or(want, got); got != want {
+					return fmt.Errorf("got %s (%v)", got, err) //nolint:errorlint // It may be nil.
 				}
-				defer m.Client.Close()
-				got, err := json.Marshal(ask(ctx, m))
-				if want = cmp.Or(want, string(got)); string(got) != want {
-					return fmt.Errorf("got %s", got)
-				}
-				return cmp.Or(err, errorOf(m.Balance(ctx, cafe, chain.Final)))
+				return err
 			})
 		})
 	}

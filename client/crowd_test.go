@@ -51,6 +51,60 @@ func TestACrowdTakesTurnsDuringAHaltAndIsPaidSoonAfterIt(t *testing.T) {
 	})
 }
 
+func TestAClientReturnsToItsNearestNodeSoonAfterALongHalt(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		const halt = 17 * time.Second
+		f, began := start(t, 2), time.Now()
+		var nearest atomic.Int32
+		for i, node := range f.Nodes {
+			node.Intercept(func(p *chain.Payment, r reply) {
+				if since := time.Since(began); since < halt || i == 0 && since < halt+time.Second {
+					r(api.Acceptance{}, api.Refusef(api.CodeCutOff, ""))
+					return
+				} else if i == 0 {
+					nearest.Add(1)
+				}
+				f.Accept(p, r)
+			})
+		}
+		f.Run()
+		var payers sync.WaitGroup
+		for ; time.Since(began) < halt+5*time.Second; time.Sleep(250 * time.Millisecond) {
+			payers.Go(func() { _ = f.payAll(1) }) // The first ones expire.
+		}
+		if payers.Wait(); nearest.Load() == 0 {
+			t.Error("5 s after the halt it has paid nothing there")
+		}
+	})
+}
+
+// Those that wait for room first give up, so each in turn leaves the head of the line without having sent.
+func TestThePurchasesInLineAreSentOnceThereIsRoomThoughItsHeadGivesUp(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		const burst, stall = 600, 250 * time.Millisecond
+		f, began := start(t, 1), time.Now()
+		var early atomic.Int32
+		f.Nodes[0].Intercept(func(p *chain.Payment, r reply) {
+			if time.Since(began) < stall {
+				early.Add(1)
+			}
+			time.AfterFunc(stall-time.Since(began), func() { f.Accept(p, r) })
+		})
+		f.Run()
+		var crowd sync.WaitGroup
+		impatient, cancel := context.WithTimeout(f.ctx, stall/2)
+		defer cancel()
+		for range burst {
+			crowd.Go(func() { _, _ = f.Pay(impatient, f.AccountKeys[0], f.prepare(1, 0), chain.Provisional) })
+		}
+		time.Sleep(stall / 4)
+		must(t, f.payAll(100))
+		if crowd.Wait(); early.Load() >= burst || time.Since(began) > stall+500*time.Millisecond {
+			t.Errorf("%d were sent during the stall, and the last was paid after %v", early.Load(), time.Since(began))
+		}
+	})
+}
+
 // A slowReader takes in about 400 KB a second, as a client that is short of processor time might.
 type slowReader struct{ net.Conn }
 

@@ -50,6 +50,8 @@ func TestAPhoneThatTopsUpAndTapsAgainPays(t *testing.T) {
 			must(t, err)
 			return errorOf(f.Relay(f.ctx, signed, chain.Locked))
 		}
+		_, undecided := errors.AsType[*client.UndecidedError](tap()) // Anybody may have made the first attempt before.
+		equal(t, undecided, true)
 		equal(t, errors.Is(tap(), client.ErrDeclined), true)
 		topUp, err := f.Prepare(client.Order{Payer: f.Address(0), Payee: phone.Account(), Amount: 100})
 		must(t, err)

@@ -193,8 +193,8 @@ func TestNoClockLetsANodePassOffAnOldDecline(t *testing.T) {
 
 func TestAFastClockLeavesNoDeclineUndecided(t *testing.T) {
 	forEachSale(t, chaintest.Funds+1, func(t *testing.T, f *fixture, request chain.Request) {
-		f.BetweenSteps(func() { f.Ahead -= 3 * time.Second })
-		time.Sleep(5 * time.Second)
+		f.BetweenSteps(func() { f.Ahead -= 8 * time.Second })
+		time.Sleep(10 * time.Second)
 		f.declinedAt(request)
 		purchase, err := f.PurchaseFor(f.ctx, request, f.Address(2))
 		must(t, err)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"kestrel/api"
@@ -22,6 +23,10 @@ type tour struct {
 	afterEnd bool
 	// absence has the nodes that say that what it looks for never executed, if that has no proof.
 	absence quorum
+	// unwilling has the nodes that have said, since the last success, that they will never serve it.
+	unwilling []int
+	// isRead says that two of those are enough.
+	isRead bool
 }
 
 func (p *pool) tour() tour {
@@ -53,6 +58,22 @@ func (t *tour) recover(ctx context.Context, err error) error {
 		t.absence.unable = with(t.absence.unable, t.nodes.name(t.Node))
 	}
 	refusal, _ := errors.AsType[*api.Error](err)
+	if t.Failures == 0 {
+		t.unwilling = nil
+	}
+	switch {
+	case hasCode(err, api.CodeNoMethod), hasCode(err, api.CodePruned) && t.OnPruned != retry.KeepAsking:
+		t.noteUnwilling()
+	case saysNever(err) && !refusal.Refused(): // An act that one lane refuses is not offered to a more lenient one.
+		again := t.noteUnwilling()
+		if t.isRefusedByAll(again) {
+			return err
+		} else if !again { // It may be right, so it is not suspected yet.
+			t.Node, t.Failures = (t.Node+1)%len(t.nodes.links), t.Failures+1
+			return nil
+		}
+		refusal = nil
+	}
 	switch pause, goOn := t.Recover(refusal, uptime(), rand.Float64()); {
 	case !goOn:
 		return err
@@ -62,6 +83,23 @@ func (t *tour) recover(ctx context.Context, err error) error {
 		return errors.Join(ctx.Err(), err)
 	}
 	return nil
+}
+
+func (t *tour) noteUnwilling() (again bool) {
+	if again = slices.Contains(t.unwilling, t.Node); !again {
+		t.unwilling = append(t.unwilling, t.Node)
+	}
+	return again
+}
+
+// isRefusedByAll reports whether a "never" ends the operation. Once it has come round again, the nodes that are out of reach do not count.
+func (t *tour) isRefusedByAll(again bool) bool {
+	for node := range t.nodes.links {
+		if !slices.Contains(t.unwilling, node) && (!again || t.nodes.openLink(node) != nil) {
+			return t.isRead && len(t.unwilling) > 1
+		}
+	}
+	return true
 }
 
 // read runs a query until a node answers it, or all have failed three times.
@@ -105,6 +143,7 @@ func (p *pool) readFurthest(ctx context.Context, query func(*link) (api.AsOf, er
 }
 
 func (t *tour) read(ctx context.Context, query func(*link) (api.AsOf, error)) error {
+	t.isRead = true
 	for poll := retry.NewPoll(len(t.nodes.links)); ; {
 		var asOf api.AsOf
 		l, err := t.nodes.link(ctx, t.Node)

@@ -11,6 +11,7 @@ import (
 	"cmp"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"kestrel/chain"
@@ -66,6 +67,8 @@ type Advisor struct {
 	// crowd counts the purchases that a full chain has turned away in about the second before crowdAt.
 	crowd   float64
 	crowdAt time.Duration
+	// halted says that a purchase has found every node shut.
+	halted atomic.Bool
 }
 
 // A failure says how a node has failed. Its value is how long the node is then taken to accept nothing.
@@ -147,6 +150,20 @@ func (a *Advisor) forgetSlowness(now time.Duration) {
 	for node := range a.nodes {
 		if now >= a.nodes[node].slowUntil {
 			a.nodes[node].slowUntil = 0
+		}
+	}
+}
+
+// EndHalt notes an acceptance. A halt before it says nothing against any node, so their probes begin afresh.
+func (a *Advisor) EndHalt(now time.Duration) {
+	if !a.halted.CompareAndSwap(true, false) {
+		return
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for node := range a.nodes {
+		if s := &a.nodes[node]; s.interval > 0 {
+			s.interval, s.probeAt = firstProbe, min(s.probeAt, now+firstProbe)
 		}
 	}
 }

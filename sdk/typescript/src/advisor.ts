@@ -102,6 +102,8 @@ function milder(a: Suspicion, b: Suspicion): boolean {
 
 /** Remembers which of a client's nodes have failed, how long payments usually take, and how many hedges it can afford. */
 export class Advisor {
+  /** A purchase has found every node shut. That says nothing against any, so the next acceptance begins their probes afresh. */
+  halted = false;
   readonly #suspicions = new Map<number, Suspicion>();
   /** The nodes that have left a question open for too long. No payment probes one: it is asked for its status, from this time on. */
   readonly #recallAt = new Map<number, number>();
@@ -256,6 +258,10 @@ export class Advisor {
     this.#aliveUntil[node] = now + this.usualLimit("acceptance");
     const suspicion = this.#suspicions.get(node);
     if (suspicion) suspicion.shutUntil = 0;
+    if (!this.halted) return;
+    this.halted = false;
+    for (const failed of this.#suspicions.values())
+      [failed.interval, failed.probeAt] = [FIRST_PROBE_MS, Math.min(failed.probeAt, now + FIRST_PROBE_MS)];
   }
 
   /**

@@ -229,6 +229,11 @@ export class Nodes {
     return nearer.find((link) => link?.status.role === "reader" && !link.connection.failure);
   }
 
+  isLinked(node: number): boolean {
+    const link = this.#linked.get(node);
+    return !!link && !link.connection.failure;
+  }
+
   /** Asks for a node's status in the background, unless it is being asked, or has told it since a time. */
   glanceAt(link: Link, since: number): void {
     if (link.glancing || (link.glance && link.glance.at >= since)) return;

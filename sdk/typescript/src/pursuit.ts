@@ -560,9 +560,6 @@ export class Pursuit {
         return void (await this.tour.findRoom(failure.room));
       }
       this.#tooLate ||= this.#expiredFor(CLOCK_ERROR_MS);
-      const othersLeft = this.tour.failures + 1 < this.tour.nodes.count;
-      if (othersLeft && saysNever(failure) && failure.reason !== "no_method")
-        failure = new KestrelError(`the node does not tell: ${failure.message}`); // Another may.
       if (!(failure instanceof Hedged)) await this.tour.recover(failure, this.#lifeMs);
     } catch (cause) {
       throw new UndecidedError(this.id, cause, this.#refusal);

@@ -42,6 +42,9 @@ export class Tour {
   /** The nodes that say that what it looks for never executed, if that has no proof. */
   readonly absence: Quorum;
   readonly #poll: Poll;
+  /** The nodes that have said, since the last success, that they will never serve it. For a read, two are enough. */
+  readonly #unwilling = new Set<number>();
+  #isRead = false;
   #refusals = 0;
   #backedUp = 0;
   #shutOut = 0;
@@ -186,15 +189,32 @@ export class Tour {
     }
     if (this.nodes.stop && !this.afterEnd) await this.nodes.throwIfStopped();
     this.failures++;
-    const refusal = failure instanceof RpcError ? failure : undefined;
+    let refusal = failure instanceof RpcError ? failure : undefined;
     const now = performance.now();
     if (this.failures === 1) [this.#failingSince, this.#refused] = [now, false];
     if (refusal?.refused && refusal.reason !== "pruned") this.#refused = true;
     if (refusal?.reason === "pruned" || refusal?.reason === "no_method") this.absence.unable(this.node);
+    if (this.failures === 1) this.#unwilling.clear();
+    if (refusal?.reason === "no_method" || (refusal?.reason === "pruned" && this.onPruned !== "keep asking")) {
+      this.#unwilling.add(this.node);
+    } else if (refusal?.retry === "never" && !refusal.refused) {
+      // An act that one lane refuses is not offered to a more lenient one.
+      const again = this.#unwilling.has(this.node);
+      this.#unwilling.add(this.node);
+      if (this.#isRefusedByAll(again)) throw failure;
+      if (!again) return void (this.node = (this.node + 1) % this.nodes.count); // It may be right, so it is not suspected yet.
+      refusal = undefined;
+    }
     if (this.#isHopeless(refusal, now)) throw failure;
     const pause = this.#moveOn(refusal, now, lifeMs);
     const spreads = pause > 0 && this.#refused && !this.#takesTurns;
     await this.#pause(spreads ? Math.max(pause, this.#outagePause(now, lifeMs)) : pause);
+  }
+
+  /** Whether a "never" ends the operation. Once it has come round again, the nodes that are out of reach do not count. */
+  #isRefusedByAll(again: boolean): boolean {
+    const mayServe = (node: number) => !this.#unwilling.has(node) && (!again || this.nodes.isLinked(node));
+    return (this.#isRead && this.#unwilling.size > 1) || !this.nodes.urls.some((_, node) => mayServe(node));
   }
 
   /**
@@ -224,7 +244,7 @@ export class Tour {
       pause = Math.max(pause, (LEAST_PAUSE_MS << Math.min(1 + beyond / round, 4)) - this.waitedMs);
       this.waitedMs = 0;
     }
-    return pause;
+    return pause > 0 && refusal ? Math.max(pause, hintOf(refusal)) : pause; // It is about to return to a node that has failed.
   }
 
   /**
@@ -281,7 +301,9 @@ export class Tour {
     advisor.suspect(this.node, now, "refusing");
     // Later laps go in turn, or two nodes that serve others could pass this purchase back and forth.
     this.node = this.laps === 0 ? advisor.hedgeTarget(this.node, now) : advisor.nextOpen(this.node, now);
-    return advisor.isShut(this.node, now) ? LEAST_PAUSE_MS << Math.min(this.#shutOut++, 4) : 0;
+    if (!advisor.isShut(this.node, now)) return 0;
+    advisor.halted = true;
+    return LEAST_PAUSE_MS << Math.min(this.#shutOut++, 4);
   }
 
   /**
@@ -323,6 +345,7 @@ export class Tour {
    * an answer's position. A stale one is then returned only if no node in reach is current, or has got further.
    */
   async read<T>(query: (link: Link) => Promise<T>, asOf?: (answer: T) => AsOf | undefined): Promise<T> {
+    this.#isRead = true;
     for (const poll = new Poll(this.nodes.count); ;) {
       let failure: unknown;
       try {

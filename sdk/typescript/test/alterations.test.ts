@@ -1,4 +1,5 @@
 // The first of three nodes alters one member of a true answer. The call must give the truth, and so must the next.
+// Then a node keeps to one lie. Alone, it gets nothing false believed. Beside an honest node, the call gives the truth.
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
@@ -7,9 +8,10 @@ import * as sdk from "../src/index.js";
 import { DecodedAct } from "../src/act.js";
 import { Connection } from "../src/connection.js";
 import { LATEST_PROTOCOL } from "../src/network.js";
-import { alterations } from "./alterations.js";
+import { alterations, oneForEachMember } from "./alterations.js";
 import { Devnet, currentAnswer } from "./devnet.js";
-import { type Script, refusal, serve } from "./scripted.js";
+import { type Script, play, refusal, serve } from "./scripted.js";
+import { Virtual } from "./virtual.js";
 
 /** Yields each error that the library tells apart, and every alteration of one. */
 function* inventedErrors(as_of: object): Generator<[string, any]> {
@@ -33,6 +35,17 @@ function* inventedErrors(as_of: object): Generator<[string, any]> {
   const { data, ...pruned } = error("pruned", "elsewhere");
   yield* alterations({ ...pruned, data: { ...data, retry_after_ms: 1, as_of } });
 }
+
+const LASTING_ERRORS: [string, sdk.Retry][] = [
+  ["forbidden", "never"],
+  ["invalid_params", "never"],
+  ["no_method", "never"],
+  ["chain_ended", "never"],
+  ["pruned", "elsewhere"],
+  ["behind", "elsewhere"],
+  ["overloaded", "later"],
+  ["rate_limited", "later"],
+];
 
 const VERDICTS = [
   sdk.DeclinedError,
@@ -63,7 +76,9 @@ const nodesWord = (result: Promise<unknown>) =>
 
 test("no altered member of an answer is believed", { timeout: 1_200_000 }, async (t) => {
   const devnet = new Devnet();
-  t.after(() => devnet.stop());
+  let stopping: Promise<void> | undefined;
+  const stopDevnet = () => (stopping ??= devnet.stop());
+  t.after(stopDevnet);
   await devnet.start();
   const real = await sdk.Client.connect({ urls: devnet.validators });
   t.after(() => real.close());
@@ -189,6 +204,44 @@ test("no altered member of an answer is believed", { timeout: 1_200_000 }, async
       }
       errors.clear();
       assert.deepEqual(believed, []);
+    });
+  }
+
+  real.close();
+  await stopDevnet();
+  for (const [name, question] of Object.entries(questions)) {
+    await t.test(`${name}, again and again`, async (t) => {
+      const virtual = new Virtual(t);
+      let habit: () => unknown = () => truth[name];
+      const slowly = (answer: unknown) => new Promise((resolve) => virtual.after(50, () => resolve(answer)));
+      const answer = (asked: string) => (asked === name ? habit() : truth[asked]);
+      const methods = Object.entries(script(answer)).map(([method, run]): [string, Script[string]] => [
+        method,
+        method === "kestrel_subscribe" ? run : (params, node) => slowly(run(params, node)),
+      ]);
+      const urls = [Object.fromEntries(methods), honest].map((methods, lane) => virtual.listen(play(lane, methods)));
+      const ask = async (urls: string[], ms: number) => {
+        const stop = new AbortController();
+        virtual.after(ms, () => stop.abort(new sdk.KestrelError("the time is up")));
+        const client = await sdk.Client.connect({ urls, chainId: real.network.chainId });
+        return question(client, { signal: stop.signal }).finally(() => client.close());
+      };
+      const result = (urls: string[], ms: number) => virtual.until(ask(urls, ms).then(gist, (failure) => failure));
+      const [want, wrong] = [await result(urls, 60_000), [] as string[]];
+      assert.ok(!(want instanceof Error), want);
+      const lies = oneForEachMember(truth[name]).filter(([how]) => how !== ".records as []");
+      const habits = [
+        ...lies.map(([how, lie]) => [how, () => lie] as const),
+        ...LASTING_ERRORS.map(([reason, retry]) => [reason, refusal(reason, retry) as () => unknown] as const),
+      ];
+      for (const [how, lie] of name === "event" ? habits.slice(0, lies.length) : habits) {
+        habit = lie;
+        const isTrue = (got: any) => isDeepStrictEqual(got, want) || (got.record && got.id === id);
+        const [alone, beside] = [await result(urls.slice(0, 1), 1000), await result(urls, 30_000)];
+        if (!isTrue(alone) && !leavesOpen(alone)) wrong.push(`alone, ${how}: ${alone}`);
+        if (!isTrue(beside)) wrong.push(`beside an honest node, ${how}: ${beside}`);
+      }
+      assert.deepEqual(wrong, []);
     });
   }
 });

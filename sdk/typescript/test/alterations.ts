@@ -20,3 +20,17 @@ export function* alterations(value: any): Generator<[string, any]> {
     for (const other of others) yield [` as ${JSON.stringify(other)}`, other];
   }
 }
+
+export function seeded(state: number): (below: number) => number {
+  return (below) => Math.floor(((state = (state * 48_271) % 0x7fff_ffff) / 0x7fff_ffff) * below);
+}
+
+/** Returns one alteration of each member, by KESTREL_TEST_SEED. Of a list's items it takes one. */
+export function oneForEachMember(value: any): [string, any][] {
+  const [random, byMember] = [seeded(Number(process.env.KESTREL_TEST_SEED) || 1), new Map<string, [string, any][]>()];
+  for (const way of alterations(value)) {
+    const member = way[0].split(" ")[0]!.replaceAll(/\d/g, "");
+    byMember.set(member, [...(byMember.get(member) ?? []), way]);
+  }
+  return [...byMember.values()].map((ways) => ways[random(ways.length)]!);
+}

@@ -170,3 +170,15 @@ test("a refused question does not make pay send again", async (t) => {
   await (await connectWithoutHedging(t, busy, busy)).pay(payer, purchase(0), soon());
   assert.equal(sends, 1);
 });
+
+test("after a long halt the nearest node gets a payment within a second", () => {
+  const advisor = new Advisor(2, 0);
+  for (let now = 0; now < 40_000; now += 250) {
+    advisor.bestOrProbe(now);
+    for (const node of [1, 0]) advisor.suspect(node, now + 1 - node, "refusing");
+    advisor.halted = true;
+  }
+  advisor.accepted(1, 10, 40_000);
+  advisor.served(1, 100, 40_100);
+  assert.equal(advisor.bestOrProbe(41_000), 0);
+});

@@ -4,16 +4,12 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import * as sdk from "../src/index.js";
 import { Connection } from "../src/connection.js";
-import { alterations } from "./alterations.js";
+import { alterations, seeded } from "./alterations.js";
 import { Devnet, currentAnswer } from "./devnet.js";
 import { serve } from "./scripted.js";
 
 /** How many answers a call gets before it is given up. That is enough for a lie and its proof, twice over. */
 const ANSWERS = 5;
-
-function seeded(state: number): (below: number) => number {
-  return (below) => Math.floor(((state = (state * 48_271) % 0x7fff_ffff) / 0x7fff_ffff) * below);
-}
 
 function verdictOf(call: Promise<sdk.RequestReceipt>): Promise<string> {
   return call.then(

@@ -19,6 +19,8 @@ final class Advisor {
   Estimate acceptance, receipt;
   /** No hedges until then, since a node has said to come back later. */
   long quietUntil;
+  /** A tap has found every node shut. That says nothing against any, so the next acceptance begins their probes afresh. */
+  boolean halted;
   private final Loop loop;
   private final Suspicion[] nodes;
   private double spent;
@@ -59,6 +61,12 @@ final class Advisor {
     acceptance.add(wait, loop.now());
     nodes[node].aliveUntil = loop.now() + acceptance.limit();
     nodes[node].shutUntil = 0;
+    if (!halted) return;
+    halted = false;
+    for (Suspicion s : nodes) {
+      s.interval = Math.min(s.interval, FIRST_PROBE);
+      s.probeAt = Math.min(s.probeAt, loop.now() + FIRST_PROBE);
+    }
   }
 
   /** Notes how long a purchase that was sent once waited for its receipt. */

@@ -62,13 +62,15 @@ final class RetryPolicy {
       advisor.suspect(node, Advisor.REFUSING);
       node = hasTriedAll() ? advisor.nextOpen(node) : advisor.best(node);
       if (advisor.isShut(node)) pause = LEAST_PAUSE << Math.min(shutOut++, 4);
+      advisor.halted |= pause > 0;
     } else { // It visits every node in turn, so that none can hide a receipt.
       if (!failure.reason.equals("pruned")) advisor.suspect(node, Advisor.SILENT);
       node = (node + 1) % advisor.count;
     }
     resent = true;
     int round = Math.min(advisor.count, LONGEST_ROUND), beyond = failures - advisor.count;
-    return beyond >= 0 && beyond % round == 0 ? Math.max(pause, LEAST_PAUSE << Math.min(1 + beyond / round, 4)) : pause;
+    if (beyond >= 0 && beyond % round == 0) pause = Math.max(pause, LEAST_PAUSE << Math.min(1 + beyond / round, 4));
+    return pause > 0 ? Math.max(pause, failure.hintMillis) : 0; // After a pause it returns to a node that has failed.
   }
 
   /** How long after a send its acceptance, or else its receipt, is overdue. Two slow lanes suggest that the whole chain is slow. */

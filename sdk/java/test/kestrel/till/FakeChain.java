@@ -35,7 +35,7 @@ final class FakeChain implements Loop {
       end(null, new Failure(Json.object("code", reason.equals("over_budget") ? 1305L : 1L, "data", data)));
     }
 
-    private void end(Json result, Failure failure) {
+    void end(Json result, Failure failure) {
       if (open.remove(this)) after(0, () -> reply.accept(result, failure));
     }
   }
@@ -56,7 +56,11 @@ final class FakeChain implements Loop {
   }
 
   FakeChain(int count, byte[] chain) {
-    nodes = new Nodes(this, count, chain, Ed25519.PORTABLE);
+    this(count, chain, Ed25519.PORTABLE);
+  }
+
+  FakeChain(int count, byte[] chain, Ed25519 ed25519) {
+    nodes = new Nodes(this, count, chain, ed25519);
     nodes.network = Tests.network();
   }
 
@@ -130,10 +134,25 @@ final class FakeChain implements Loop {
 
   /** Proves a receipt in the partial block of that seq. */
   static Json proof(Tap tap, Json receipt, long seq, Level level) {
+    return anchor(tap, receipt, seq, level, 2 * (tap.expiry() - 10), new byte[32]);
+  }
+
+  /** Proves that the fingerprints on this page are all that executed with the tap's expiry. */
+  static Json absence(Tap tap, byte[] page) {
+    byte[] zeros = new byte[32];
+    Json closed = Json.object("from", tap.expiry(), "through", tap.expiry(), "seconds", page.length == 0 ? zeros : Tag.FINGERPRINTS.hash(page), "lasting", zeros);
+    byte[] root = Tag.STATE.hash(zeros, Bytes.u64(1), zeros, zeros, zeros, Absence.closedHash(closed));
+    Json anchor = anchor(tap, receipt(null), 2, Level.FINAL, 2 * tap.expiry(), root);
+    return Json.object("proof", Json.object("page", page, "path", List.of(), "closed", closed, "accounts_root", zeros,
+        "state", Json.object("closing", zeros, "accounts", 1L, "replay", zeros, "governance", zeros),
+        "headers", anchor.get("headers"), "certificate", anchor.get("certificate")));
+  }
+
+  private static Json anchor(Tap tap, Json receipt, long seq, Level level, long slot, byte[] stateRoot) {
     byte[] chain = tap.purchase.chain, zeros = new byte[32];
-    Json unsigned = Json.object("seq", seq, "block", 1L, "part", 1L, "closes", level == Level.FINAL, "slot", 2 * (tap.expiry() - 10), "term", 257L,
+    Json unsigned = Json.object("seq", seq, "block", 1L, "part", 1L, "closes", level == Level.FINAL, "slot", slot, "term", 257L,
         "index", 2L, "next", 0L, "parent", zeros, "ancestors", zeros, "contents", zeros, "count", 1L,
-        "receipts", Receipt.leaf(tap.purchase.id, tap.purchase.payer, receipt), "state_block", 0L, "state_root", zeros);
+        "receipts", Receipt.leaf(tap.purchase.id, tap.purchase.payer, receipt), "state_block", 0L, "state_root", stateRoot);
     byte[] hash = Header.hashOf(unsigned);
     String seal = Json.object("hash", hash, "signature", sign(0, Tag.PROPOSAL.hash(chain, hash))).toString();
     List<Json> headers = List.of(Json.parse(unsigned.toString().replace("}", "," + seal.substring(1))));

@@ -26,6 +26,20 @@ final class RetryTest {
     }
   }
 
+  static void testAHaltLeavesNoNodeWaitingLongForAProbe() {
+    FakeChain chain = new FakeChain(2);
+    Advisor advisor = chain.nodes.advisor;
+    for (Failure cutOff = new Failure(Json.object("data", Json.object("reason", "cut_off"))); chain.now() < 40_000; chain.run(250)) {
+      RetryPolicy policy = new RetryPolicy(chain, advisor);
+      do policy.recover(cutOff, 10_000);
+      while (policy.node != 1 || !policy.hasTriedAll());
+    }
+    advisor.accepted(1, 10);
+    advisor.served(1, 100);
+    chain.run(1000);
+    holds(advisor.bestOrProbe() == 0, "the nearest node is not tried again");
+  }
+
   private RetryTest(int nodes, double jitter) {
     chain = new FakeChain(nodes);
     chain.jitter = jitter;
