@@ -16,11 +16,13 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/client"
+	"kestrel/internal/wait"
 )
 
 const (
 	// lookUpPatience is how long a node may take to say whether some accounts are in use.
-	lookUpPatience = 5 * time.Second
+	// A script has nobody to ask instead, so it waits out a short halt.
+	lookUpPatience, scriptPatience = 5 * time.Second, 30 * time.Second
 	// doubtsShown is how many addresses one question lists.
 	doubtsShown = 10
 )
@@ -47,7 +49,7 @@ var errNotConfirmed = exitError{errors.New("the payee was not confirmed, so noth
 
 // payeeFlag is for every command that names somebody to be paid.
 type payeeFlag struct {
-	NewPayees bool `env:"KESTREL_NEW_PAYEES" help:"Take addresses that have no checksum and hold no money. Without this a terminal is asked, and a script is refused."`
+	NewPayees bool `env:"KESTREL_NEW_PAYEES" help:"Take addresses that have no checksum and are not known to hold money. Without this a terminal is asked, and a script is refused."`
 }
 
 // confirmPayees is confirmUnchecked for those of the payees that the command line spells without a checksum.
@@ -67,18 +69,24 @@ func (f *payeeFlag) confirmPayees(ctx context.Context, nodes *clientFlags, parts
 }
 
 // confirmUnchecked takes addresses that came without a checksum, since a typo gives an account that nobody owns. At a terminal, it asks about
-// those that are not known to hold money. Elsewhere it refuses those that are known to hold none. Call it before any timeout begins.
+// those that are not known to hold money. Elsewhere it refuses them. Call it before any timeout begins.
 func (f *payeeFlag) confirmUnchecked(ctx context.Context, nodes *clientFlags, payees []chain.Address) error {
 	if len(payees) == 0 || f.NewPayees {
 		return nil
 	}
 	at, attended := ctx.Value(terminalKey{}).(*terminal)
-	doubted, unknown := nodes.unused(ctx, payees)
-	if len(doubted) == 0 || unknown && !attended {
+	patience := scriptPatience
+	if attended {
+		patience = lookUpPatience
+	}
+	doubted, unknown := nodes.unused(ctx, payees, patience)
+	if len(doubted) == 0 || errors.Is(unknown, client.ErrEnded) { // An ended chain pays nobody.
 		return nil
+	} else if unknown != nil && !attended && !isWithheld(unknown) {
+		return fmt.Errorf("checking the addresses that have no checksum: %w", unknown)
 	}
 	question := "These addresses have no checksum, and hold no money:\n"
-	if unknown {
+	if unknown != nil {
 		question = "These addresses have no checksum, and no node has said that they hold money:\n"
 	}
 	for _, payee := range doubted[:min(len(doubted), doubtsShown)] {
@@ -95,20 +103,20 @@ func (f *payeeFlag) confirmUnchecked(ctx context.Context, nodes *clientFlags, pa
 	return nil
 }
 
-// unused leaves out the accounts that own money. If it reports unknown, some of the rest may do so too.
-func (f *clientFlags) unused(ctx context.Context, accounts []chain.Address) (unused []chain.Address, unknown bool) {
-	connecting, cancel := context.WithTimeout(ctx, lookUpPatience)
+// unused leaves out the accounts that own money. With an error, some of the rest may do so too.
+func (f *clientFlags) unused(ctx context.Context, accounts []chain.Address, patience time.Duration) (unused []chain.Address, _ error) {
+	connecting, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	c, err := f.connect(connecting)
 	if err != nil {
-		return accounts, true
+		return accounts, err
 	}
 	defer c.Close()
 	for len(accounts) > 0 {
 		some := accounts[:min(len(accounts), api.MaxBalances)]
-		owned, err := ownedBy(ctx, c, some)
+		owned, err := ownedBy(ctx, c, some, patience)
 		if err != nil {
-			return append(unused, accounts...), true
+			return append(unused, accounts...), err
 		}
 		for i, account := range some {
 			if owned[i] == 0 {
@@ -117,14 +125,24 @@ func (f *clientFlags) unused(ctx context.Context, accounts []chain.Address) (unu
 		}
 		accounts = accounts[len(some):]
 	}
-	return unused, false
+	return unused, nil
 }
 
-func ownedBy(ctx context.Context, c *client.Client, accounts []chain.Address) ([]chain.Amount, error) {
-	ctx, cancel := context.WithTimeout(ctx, lookUpPatience)
+func ownedBy(ctx context.Context, c *client.Client, accounts []chain.Address, patience time.Duration) ([]chain.Amount, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	balances, err := c.Balances(ctx, accounts)
-	return balances.Owned, err
+	for {
+		balances, err := c.Balances(ctx, accounts)
+		if err == nil || isWithheld(err) || errors.Is(err, client.ErrEnded) || !wait.For(ctx, chain.SlotDuration) {
+			return balances.Owned, err
+		}
+	}
+}
+
+// isWithheld reports whether the nodes will not tell this caller, or do not have the accounts.
+func isWithheld(err error) bool {
+	refusal, ok := errors.AsType[*api.Error](err)
+	return ok && (refusal.Data.Retry == api.RetryNever || refusal.Code == api.CodeUnauthorized || refusal.Code == api.CodePruned)
 }
 
 func (t *terminal) confirm(ctx context.Context, question string) bool {

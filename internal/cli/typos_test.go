@@ -11,8 +11,11 @@ import (
 	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/access"
+	"kestrel/internal/lab/memnet"
 	"kestrel/internal/lab/rpctest"
 	"kestrel/internal/node/rpc"
+	"kestrel/internal/state/replica"
 )
 
 func TestAKeysAddressHasItsChecksumInJSON(t *testing.T) {
@@ -69,4 +72,20 @@ func TestNoMoneyGoesUnconfirmedToAnUnusedAddressWithoutAChecksum(t *testing.T) {
 		t.Fatal(err)
 	}
 	w.expect("balance "+typo, 0, `^2.00 `)
+}
+
+func TestAScriptPaysNoAddressWithoutAChecksumThatTheNodesSayNothingOf(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		w := walletOf(t, rpctest.StartIn(chain.LatestProtocol, memnet.New(), 1, rpc.Limits{}))
+		noTokens, err := access.Open(os.DevNull, nil)
+		succeed(t, err)
+		w.Access = rpc.Access{List: noTokens, OpenToPayers: true}
+		private := w.Serve(w.NewNode(replica.Options{}), rpc.Limits{}).URL
+		w.Run()
+		payee := chain.Address{0xab, 0xcd, 0xef, 0xab, 0xcd, 0xef}.String()
+		pay := []string{"pay", "--node", private, "--key", w.key, "--amount", "2", "--to"}
+		w.expectOf(append(pay, strings.ToLower(payee)), exitUsage, `^$`)
+		w.expectOf(append(pay, strings.ToLower(payee), "--new-payees"), 0, `final`)
+		w.expectOf(append(pay, payee), 0, `final`)
+	})
 }

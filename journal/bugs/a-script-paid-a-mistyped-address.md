@@ -10,6 +10,7 @@
 
 **Fix.** There the command refuses, unless it is given `--new-payees`. A request's URI is exempt, since no script types one.
 
-**Cost.** One more connection and call for such addresses. A script that pays new accounts in lower case needs the flag. Where the nodes will not tell a balance, as private ones do, a script still goes on.
+**Cost.** One more connection and call for such addresses. A script that pays new accounts in lower case needs the flag.
+At first a script still went on where the nodes told no balance, as private ones do. Now it is refused there too, so it needs checksums or the flag for every payee. If the nodes are down, it waits for 30 s and fails.
 
-**Test.** `TestNoMoneyGoesUnconfirmedToAnUnusedAddressWithoutAChecksum`.
+**Tests.** `TestNoMoneyGoesUnconfirmedToAnUnusedAddressWithoutAChecksum` and `TestAScriptPaysNoAddressWithoutAChecksumThatTheNodesSayNothingOf`.
