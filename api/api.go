@@ -258,7 +258,9 @@ type Balance struct {
 // Governance is what administrative acts have decided, as of the latest final block.
 type Governance struct {
 	Governance *chain.Governance `json:"governance"`
-	AsOf       AsOf              `json:"as_of"`
+	// RecordsSize is the bytes of all accounts' records, on which their free storage depends. Nodes of 0.4.0 leave it out.
+	RecordsSize uint64 `json:"records_size,omitzero"`
+	AsOf        AsOf   `json:"as_of"`
 }
 
 // ActParams asks which act used up a version of a subject. The answer is that act's final receipt, with its proof.

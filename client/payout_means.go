@@ -16,6 +16,9 @@ type means struct {
 	// key is the one that signs. It has no rights if the account lacks it.
 	key chain.AccountKey
 	now chain.Expiry
+	// allRecords is the size of all accounts' records, or zero if the node does not tell.
+	allRecords uint64
+	limit      chain.RecordLimit
 }
 
 func (c *Client) meansOf(ctx context.Context, signer Signer) (m means, _ error) {
@@ -40,7 +43,7 @@ func (c *Client) meansOf(ctx context.Context, signer Signer) (m means, _ error) 
 	}
 	now, err := c.Time(ctx)
 	m.balance, m.reserve, m.now = balance.Balance, state.Governance.Reserve, chain.SlotAt(now).Second()
-	m.unit = state.Governance.Unit
+	m.unit, m.allRecords, m.limit = state.Governance.Unit, state.RecordsSize, state.Governance.RecordLimit
 	return m, err
 }
 
@@ -80,13 +83,17 @@ func (m means) cover(rows []PayoutRow, results []RowResult) error {
 	return m.coverRecords(count, m.balance-due)
 }
 
-// coverRecords knows how crowded the ledger is only from the reserves that the account already keeps, if it keeps any.
+// coverRecords allows for the rows' own share in crowding the ledger.
 func (m means) coverRecords(rows int, left chain.Amount) error {
-	reserves := chain.ReservesFor(m.standing.Stored+chain.PayoutStorage(rows), 0, chain.DefaultRecordLimit)
-	if m.standing.Reserves > 0 {
-		reserves = max(reserves, m.standing.Reserves+chain.ReservesFor(chain.PayoutStorage(rows), math.MaxUint64, chain.DefaultRecordLimit))
+	added := chain.PayoutStorage(rows)
+	total := min(m.allRecords, m.limit.Bytes()) + added
+	reserves := chain.ReservesFor(m.standing.Stored+added, total, m.limit)
+	if m.allRecords == 0 && m.standing.Reserves > 0 { // Only those tell of a crowd.
+		reserves = max(reserves, m.standing.Reserves+chain.ReservesFor(added, math.MaxUint64, m.limit))
 	}
 	switch {
+	case total > m.limit.Bytes():
+		return fmt.Errorf("%w room for %d more rows, since the network's records would pass their limit of %v", ErrPayoutFunds, rows, m.limit)
 	case m.reserve == 0:
 	case m.key.Budget != 0 && reserves > max(m.standing.Reserves, chain.MaxReservesByLimitedKey):
 		return fmt.Errorf("%w free storage for %d more rows, and a key with a budget may use no other: sign with a key that has none", ErrPayoutFunds, rows)

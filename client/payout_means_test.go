@@ -19,6 +19,9 @@ func TestAPayoutIsRefusedIfAFreezeOrItsRecordsWouldStopIt(t *testing.T) {
 		"one short":        func(m *means) { m.balance-- },
 		"earlier records":  func(m *means) { m.standing.Stored = 2048 },
 		"earlier reserves": func(m *means) { m.standing.Reserves = 1 },
+		"a crowded ledger": func(m *means) { m.allRecords = 1 << 27 },
+		"its own crowding": func(m *means) { m.allRecords = 1<<27 - 1<<20 },
+		"a full ledger":    func(m *means) { m.allRecords, m.reserve = 1<<33-1<<20, 0 },
 		"a budget":         func(m *means) { m.key.Budget = count },
 		"frozen":           func(m *means) { m.standing.Flags = chain.FrozenPaying },
 	} {

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/internal/lab/chaintest"
@@ -347,5 +348,21 @@ func TestKnownIssueAPayoutIDInARareFormIsNotFound(t *testing.T) {
 		f.beginAs("   " + payout.ID + "   ")
 		_, err := f.payOut(payout)
 		knownissue.Expect(t, "the first row is paid again", err == nil && f.has(chain.Address{1}) == 41)
+	})
+}
+
+func TestAPayoutsCheckIsToldHowCrowdedTheLedgerIs(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := startForgetful(t, 1000, rpc.Limits{})
+		must(t, errorOf(f.PayOut(f.ctx, f.AccountKeys[0], client.Payout{ID: dated("May"), Rows: wages})))
+		state, err := f.Governance(f.ctx)
+		must(t, err)
+		equal(t, state.RecordsSize, chain.PayoutStorage(len(wages)))
+		f.connectTo(f.altering(api.MethodGovernance, func(result any) any {
+			result.(map[string]any)["records_size"] = chain.DefaultRecordLimit.Bytes() - 100
+			return result
+		}))
+		_, err = f.PayOut(f.ctx, f.AccountKeys[0], client.Payout{ID: dated("June"), Rows: wages})
+		equal(t, errors.Is(err, client.ErrPayoutFunds), true)
 	})
 }

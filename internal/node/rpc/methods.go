@@ -123,7 +123,7 @@ func offeredLane(network *chain.Network, nearest chain.Validator) chain.Validato
 
 func (c *call) governance(*struct{}) *api.Error {
 	state, at := c.server.full.Governance(chain.Final)
-	return c.reply(api.Governance{Governance: state, AsOf: c.asOf(at)})
+	return c.reply(api.Governance{Governance: state, RecordsSize: c.server.full.RecordsSize(chain.Final), AsOf: c.asOf(at)})
 }
 
 func (c *call) act(p *api.ActParams) *api.Error {

@@ -20,8 +20,11 @@ func (s State) Record(key chain.RecordKey) (chain.Record, bool) { return s.ledge
 // Standing implements [chain.StorageView].
 func (s State) Standing(a chain.Address) chain.Standing { return s.ledger.Standing(s.layer, a) }
 
+// RecordsSize returns the bytes of all accounts' records.
+func (s State) RecordsSize() uint64 { return s.layer.stored + s.ledger.opening.crowding }
+
 // FreeBytes implements [chain.StorageView].
 func (s State) FreeBytes() (free uint64, bounded bool) {
 	g := s.layer.governance
-	return chain.FreeBytes(s.layer.stored+s.ledger.opening.crowding, g.RecordLimit), g.Reserve > 0
+	return chain.FreeBytes(s.RecordsSize(), g.RecordLimit), g.Reserve > 0
 }

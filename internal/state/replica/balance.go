@@ -52,6 +52,13 @@ func (r *Reader) Standing(a chain.Address, level chain.Level) (chain.Standing, c
 	return r.ledger.Standing(tip.layer, a), balance, tip.Header.Position()
 }
 
+// RecordsSize returns the bytes of all accounts' records at the latest partial block of a level.
+func (r *Reader) RecordsSize(level chain.Level) uint64 {
+	r.ledgerMu.RLock()
+	defer r.ledgerMu.RUnlock()
+	return r.ledger.StateAfter(r.published.Load().tip(level).layer).RecordsSize()
+}
+
 // Governance returns the state that acts have left at the latest partial block of a level, and that partial block.
 func (r *Reader) Governance(level chain.Level) (*chain.Governance, chain.Position) {
 	tip := r.published.Load().tip(level)

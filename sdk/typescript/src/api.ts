@@ -117,6 +117,8 @@ export interface Governance {
   unit?: Amount;
   /** The bytes of records at which no account can add any, unless that is the default of 8 GiB. */
   record_limit?: number;
+  /** The bytes of all records, by the node's word. No act decides it, and nodes of 0.4.0 leave it out. */
+  records_size?: number;
   /** The sum of all balances: that of the genesis, plus what was issued, minus what was redeemed. */
   supply: Amount;
   /** The least balance of an account that was opened beyond the free ones, until their number has grown to include it. */

@@ -15,11 +15,13 @@ import { type Signer, accountOf, keyAddress } from "./signer.js";
 const [STANDING_TABLE, FROZEN] = [0, 16];
 /** In bytes: the records of a row and of a payout, the most that an account can store for free, and what one reserve covers. */
 const [ROW_SIZE, STATE_SIZE, MOST_FREE, PER_RESERVE] = [74, 88, 16 << 20, 2048];
+/** The default limit on all records. With each 64th of it, the free storage halves. */
+const [RECORD_LIMIT, HALVINGS] = [2 ** 33, 64];
 const MAX_RESERVES_BY_LIMITED_KEY = 2;
 
 export interface MeansCalls extends ClientCalls {
   readonly keys: Pick<Keys, "list">;
-  governance(options: Options): Promise<{ reserve: Amount; unit?: Amount }>;
+  governance(options: Options): Promise<{ reserve: Amount; unit?: Amount; record_limit?: number; records_size?: number }>;
 }
 
 export interface Means {
@@ -29,6 +31,9 @@ export interface Means {
   unit: bigint;
   stored: number;
   reserves: number;
+  /** The size of all accounts' records, or zero if the node does not tell, and the limit on that. */
+  allRecords: number;
+  limit: number;
   frozen: boolean;
   stopped: boolean;
   /** The one that signs, unless the account lacks it or it has expired. */
@@ -44,7 +49,7 @@ export async function meansOf(
   { signal }: Options,
 ): Promise<Means> {
   const [account, address, locked] = [accountOf(signer), keyAddress(signer), { level: "locked", signal } as const];
-  const [{ records }, { keys, stopped }, { reserve, unit = "1" }, now] = await Promise.all([
+  const [{ records }, { keys, stopped }, { reserve, unit = "1", record_limit, records_size }, now] = await Promise.all([
     client.records([recordKey(STANDING_TABLE, bytes20(account))], locked),
     client.keys.list(account, locked),
     client.governance({ signal }),
@@ -59,6 +64,8 @@ export async function meansOf(
     unit: BigInt(unit),
     stored,
     reserves,
+    allRecords: Number(records_size) || 0,
+    limit: record_limit || RECORD_LIMIT,
     frozen: (flags & FROZEN) !== 0,
     stopped,
     key,
@@ -87,17 +94,20 @@ export function lackOfAuthority({ key, stopped }: Means, rows: Rows): string | u
   return `the total to pay is ${formatAmount(due)}, and the key has spent ${formatAmount(key.spent)} of its budget of ${formatAmount(key.budget)}`;
 }
 
-/** Says why the account cannot afford all of the rows, if that is so. Only the reserves that it keeps tell of a crowded ledger. */
+/** Says why the account cannot afford all of the rows, if that is so. The rows have their own share in crowding the ledger. */
 export function lackOfFunds(
-  { balance, reserve, stored, reserves, frozen, key }: Means,
+  { balance, reserve, stored, reserves, allRecords, limit, frozen, key }: Means,
   rows: Rows,
 ): string | undefined {
   const due = sumOf(rows);
   if (frozen) return "the payer's account is frozen";
   if (due > balance) return `the total to pay is ${formatAmount(due)}, and the balance is ${formatAmount(balance)}`;
   const added = STATE_SIZE + rows.length * ROW_SIZE;
-  const least = Math.ceil((stored + added - MOST_FREE) / PER_RESERVE);
-  const needed = reserves > 0 ? Math.max(least, reserves + Math.ceil(added / PER_RESERVE)) : least;
+  if (allRecords + added > limit) return "so many rows would take the network's records past their limit";
+  const free = Math.floor(MOST_FREE / 2 ** Math.floor((allRecords + added) / (limit / HALVINGS)));
+  const least = Math.ceil((stored + added - free) / PER_RESERVE);
+  // If the node does not tell of a crowd, only the reserves that the account keeps do.
+  const needed = !allRecords && reserves > 0 ? Math.max(least, reserves + Math.ceil(added / PER_RESERVE)) : least;
   if (reserve > 0n && key?.budget && needed > Math.max(reserves, MAX_RESERVES_BY_LIMITED_KEY))
     return "so many rows exceed the account's free storage, so sign with a key that has no budget";
   const kept = BigInt(needed) * reserve;

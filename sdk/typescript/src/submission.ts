@@ -50,13 +50,13 @@ export async function askGovernance(
   seq: number,
   onShort?: (at: AsOf) => void,
 ): Promise<Governance> {
-  type Answer = { governance: Governance; as_of: AsOf };
-  const { governance, as_of } = await tour.followUp<Answer>(link, "kestrel_governance", {});
+  type Answer = { governance: Governance; records_size?: number; as_of: AsOf };
+  const { governance, records_size, as_of } = await tour.followUp<Answer>(link, "kestrel_governance", {});
   if (as_of.seq < seq) onShort?.(as_of);
   if (as_of.stale || as_of.seq < seq) throw new StaleError();
   if (!governance?.versions?.every?.((v) => Number.isSafeInteger(v?.version)))
     throw new ProofError("the answer has no list of versions");
-  return governance;
+  return records_size ? { ...governance, records_size } : governance;
 }
 
 export class Submission {

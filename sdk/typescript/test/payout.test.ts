@@ -124,6 +124,17 @@ test("a payout leaves the reserves that its account already keeps", async () => 
   await payOut(keeping("35"), { dryRun: true });
 });
 
+test("a payout that is the first to exceed a crowded ledger's free storage is refused", async () => {
+  const crowded = (balance: string, records_size: number) => ({
+    balance: async () => ({ balance }),
+    governance: async () => ({ reserve: "10", record_limit: 2 ** 20, records_size }),
+  });
+  await payOut(crowded("14", 2 ** 17), { dryRun: true });
+  await assert.rejects(payOut(crowded("14", 2 ** 19), { dryRun: true }), { reason: "funds" });
+  await payOut(crowded("15", 2 ** 19), { dryRun: true });
+  await assert.rejects(payOut(crowded("1000", 2 ** 20), { dryRun: true }), { reason: "funds" });
+});
+
 test("a row that a node denies is not called unpaid", async () => {
   const denial = new sdk.DeniedError("0x", new sdk.RpcError({ code: 1301, message: "scripted" }));
   await assert.rejects(payOut({ pay: () => Promise.reject(denial), rows: async () => unbegun }), isUndecided);
