@@ -194,7 +194,7 @@ func (t *CardTill) follow(round context.Context, tap *openTap, sent CardTap) {
 	}
 	if sent.Denied { // A refusal has no proof, and the expiry will.
 		receipt, err := t.client.Await(round, tap.id, chain.Final)
-		report(Progress{Receipt: receipt}, err)
+		report(Progress{Receipt: receipt}, ofAttempt(sent.Purchase.Purchase, err))
 		return
 	}
 	t.client.Track(round, sent, sent.Purchase)(report)

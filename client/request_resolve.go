@@ -18,6 +18,10 @@ import (
 //
 // It returns the failure as it is if that leaves the attempt itself open, or if the purchase is no attempt at a request that is paid once.
 func (c *Client) ResolveAttempt(ctx context.Context, attempt Purchase, level chain.Level, failure error) (Receipt, error) {
+	_, isAttempt := requestOf(attempt)
+	if marked, ok := errors.AsType[unresolved](failure); ok && isAttempt {
+		failure = marked.error
+	}
 	return c.resolve(ctx, attempt, level, failure, 0)
 }
 

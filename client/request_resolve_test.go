@@ -84,6 +84,10 @@ func TestAnAttemptThatFailsSpeaksOfItsRequest(t *testing.T) {
 			equal(t, answer(f.Relay(f.ctx, signed, chain.Final)), c.want)
 			_, own := f.Await(f.ctx, signed.Purchase.ID(), chain.Final)
 			equal(t, client.SafeToPayAfresh(own), c.late)
+			for _, tracked := range f.Track(f.ctx, f.AccountKeys[0], signed.Purchase) {
+				equal(t, client.SafeToPayAfresh(tracked), false)
+				equal(t, answer(f.ResolveAttempt(f.ctx, signed.Purchase, chain.Final, tracked)), c.want)
+			}
 			equal(t, answer(f.ResolveAttempt(f.ctx, signed.Purchase, chain.Final, own)), c.want)
 		})
 	}
@@ -107,6 +111,7 @@ func TestAnOldDeclineIsNoAnswerAboutAnOpenRequest(t *testing.T) {
 		staysUndecided := func() {
 			t.Helper()
 			_, own := f.Await(f.ctx, first.Purchase.ID(), chain.Final)
+			equal(t, errors.Is(own, client.ErrDeclined) && !client.SafeToPayAfresh(own), true)
 			for _, err := range []error{errorOf(f.Relay(f.ctx, first, chain.Final)), errorOf(f.ResolveAttempt(f.ctx, first.Purchase, chain.Final, own))} {
 				if _, undecided := errors.AsType[*client.UndecidedError](err); !undecided || client.SafeToPayAfresh(err) {
 					t.Errorf("got %v", err)

@@ -29,7 +29,8 @@ func (c *Client) Track(ctx context.Context, key Signer, purchase Purchase) iter.
 
 // TrackTo is [Client.Track], but ends after a receipt at the level or higher, as [Client.Pay] does.
 func (c *Client) TrackTo(ctx context.Context, key Signer, purchase Purchase, level chain.Level) iter.Seq2[Progress, error] {
-	return func(yield func(Progress, error) bool) {
+	return func(tell func(Progress, error) bool) {
+		yield := func(step Progress, err error) bool { return tell(step, ofAttempt(purchase.Purchase, err)) }
 		if err := purchase.CheckSaved(); err != nil {
 			yield(Progress{}, &UndecidedError{ID: purchase.SavedID, Cause: err})
 			return

@@ -7,8 +7,9 @@ import (
 	"kestrel/internal/verdict"
 )
 
-// SafeToPayAfresh reports whether an error from Pay, Relay or PayRequest means that the account has not paid and never will,
-// so that another payment may take its place. Track and Await follow one attempt, so give their errors to [Client.ResolveAttempt] first.
+// SafeToPayAfresh reports whether an error means that the account has not paid and never will,
+// so that another payment may take its place. Track and Await follow one attempt at a request, so give their errors to [Client.ResolveAttempt] first.
+// An id alone does not show that it is such an attempt's, so never ask Await whether a request has expired.
 func SafeToPayAfresh(err error) bool { return verdictOn(err).Answer == verdict.No }
 
 // verdictOn judges the error that a pursuit has ended with. That has waited for the level that was wanted.
@@ -16,6 +17,8 @@ func verdictOn(err error) verdict.Verdict {
 	failed, othersOpen := errors.AsType[failedAttempt](err)
 	if othersOpen {
 		err = failed.no
+	} else {
+		_, othersOpen = errors.AsType[unresolved](err)
 	}
 	e := verdict.Evidence{Wanted: chain.Final, Denied: isDenied(err), SaidExpired: errors.Is(err, errUnprovenExpiry), OthersOpen: othersOpen || pointsToAnotherAttempt(err)}
 	switch _, paidByAnother := errors.AsType[*RequestPaidError](err); {
@@ -27,6 +30,26 @@ func verdictOn(err error) verdict.Verdict {
 		e.Absent = chain.Final
 	}
 	return verdict.Decide(e)
+}
+
+// An unresolved error is the end of one attempt, whose request has not been asked about.
+type unresolved struct{ error }
+
+func (e unresolved) Unwrap() error { return e.error }
+
+// ofAttempt marks a purchase's end if that does not speak for its request. Only a decline tells a purchase that is not given.
+func ofAttempt(purchase chain.Purchase, err error) error {
+	if _, marked := errors.AsType[unresolved](err); marked || !neverExecutes(err) {
+		return err
+	} else if decline, ok := errors.AsType[*DeclinedError](err); ok {
+		if purchase = decline.Receipt.Purchase; decline.isNews && decline.Receipt.PutsUpFence() || decline.Receipt.Reason == chain.RequestCancelled {
+			return err
+		}
+	}
+	if _, isAttempt := requestOf(Purchase{Purchase: purchase}); isAttempt {
+		return unresolved{err}
+	}
+	return err
 }
 
 // pointsToAnotherAttempt reports whether a decline says that its request has another attempt, which may be the same account's.

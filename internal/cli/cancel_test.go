@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"encoding/json"
 	"strings"
 	"testing"
 	"time"
@@ -105,5 +106,25 @@ func TestKeepOnlyRemovesWhatIsNotNamed(t *testing.T) {
 		w.expect("key keep-only --key KEY --guardian "+thief, exitUsage, "^$")
 		w.expect("key keep-only --key KEY --guardian SHOP "+till, 0, `everything\nkey +`+till+`  may capture\nguardian `)
 		w.expect("key keep-only --key KEY", 0, `\naccount +\w+\nkey +\w+  may do everything\n$`)
+	})
+}
+
+func TestTheReceiptOfADeclinedAttemptIsNoNoWhileItsRequestMayBePaid(t *testing.T) {
+	inLatestProtocol(t, func(t *testing.T, w *wallet) {
+		for _, later := range []struct {
+			pays bool
+			code int
+		}{{true, exitUndecided}, {false, exitDeclined}} {
+			uri := w.newRequest("--amount 1 --open --lifetime 10s")
+			var attempt payReport
+			out := w.expectOf(append(w.args("pay --json --key KEY --tip 150"), uri), exitDeclined, "insufficient_funds")
+			succeed(t, json.Unmarshal([]byte(out), &attempt))
+			w.expect("receipt "+attempt.ID.String(), exitUndecided, "^$")
+			if later.pays {
+				w.expectAt(uri, "pay --key KEY ", 0, "final")
+			}
+			time.Sleep(12 * time.Second)
+			w.expect("receipt --json "+attempt.ID.String(), later.code, "insufficient_funds")
+		}
 	})
 }

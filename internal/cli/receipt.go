@@ -56,7 +56,19 @@ func (s *subject) await(ctx context.Context, c *client.Client, level chain.Level
 	if s.request.given {
 		return c.AwaitRequest(ctx, s.request.Request, level)
 	}
-	return c.Await(ctx, s.id, level)
+	receipt, err := c.Await(ctx, s.id, level)
+	if decline, ok := errors.AsType[*client.DeclinedError](err); ok && !client.SafeToPayAfresh(err) {
+		attempt := client.Purchase{ChainID: c.Network().ID, Purchase: decline.Receipt.Purchase}
+		for _, parent := range c.Parents() {
+			if attempt.ID() != s.id {
+				attempt.ChainID = parent.ChainID
+			}
+		}
+		if _, end := c.ResolveAttempt(ctx, attempt, level, err); client.SafeToPayAfresh(end) {
+			return receipt, end
+		}
+	}
+	return receipt, err
 }
 
 func (s *subject) recall(ctx context.Context, index *client.Index, level chain.Level) (*api.IndexedPayment, error) {

@@ -7,7 +7,7 @@ import type { Client } from "./client.js";
 import { ClosedError, UndecidedError } from "./errors.js";
 import type { Options } from "./options.js";
 import { purchaseId } from "./purchase.js";
-import { neverExecutes } from "./verdict.js";
+import { neverExecutes, ofAttempt } from "./verdict.js";
 import { sleep } from "./wait.js";
 
 export type { TapEvent, TapStore };
@@ -144,7 +144,7 @@ export class CardTill {
       if (sent.denied) yield { sent, step: await this.client.wait(id, { signal }) };
       else for await (const step of this.client.track(tapSigner(sent), sent.purchase, { signal })) yield { sent, step };
     } catch (error) {
-      yield { sent, error };
+      yield { sent, error: ofAttempt(error, sent.purchase) };
     }
   }
 

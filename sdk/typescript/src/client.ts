@@ -133,7 +133,7 @@ import { type RequestQuestion, Till } from "./till.js";
 import { Timekeeper } from "./timekeeper.js";
 import { BRIEFLY_MS, Tour, promptly } from "./tour.js";
 import { checkNodeUrl, redact } from "./url.js";
-import { safeToPayAfresh, verdictOn } from "./verdict.js";
+import { ofAttempt, safeToPayAfresh, unmarked, verdictOn } from "./verdict.js";
 import { abortable, withTimeout, within } from "./wait.js";
 
 const ACT_LIFETIME_MS = 3_600_000;
@@ -490,7 +490,7 @@ export class Client {
     const request = verdictOn(no).why && requestOf(attempt);
     if (!request) throw no;
     const payer = parseAddress(attempt.payer);
-    return new RequestResolver(this.#forResolver(signal), request, payer, level).resolve(attempt, no, seq);
+    return new RequestResolver(this.#forResolver(signal), request, payer, level).resolve(attempt, unmarked(no), seq);
   }
 
   #forResolver(signal: AbortSignal | undefined): ResolverCalls {
@@ -510,11 +510,15 @@ export class Client {
     checkLevel(level);
     checkSaved(purchase);
     const parent = this.#parentOf(purchase);
-    if (parent) return void (yield this.#raise(parent.receiptOf(purchase, { signal }), level, signal));
-    this.#refuseRefund(purchase);
-    for await (const step of this.#paying(key, purchase, signal).track(level)) {
-      if (step.level !== "revoked") this.#seen.noteReceipt(step);
-      yield step;
+    try {
+      if (parent) return void (yield this.#raise(parent.receiptOf(purchase, { signal }), level, signal));
+      this.#refuseRefund(purchase);
+      for await (const step of this.#paying(key, purchase, signal).track(level)) {
+        if (step.level !== "revoked") this.#seen.noteReceipt(step);
+        yield step;
+      }
+    } catch (no) {
+      throw ofAttempt(no, purchase);
     }
   }
 
@@ -826,7 +830,7 @@ export class Client {
    * A refund is only returned once it is locked: until then its id does not fix its amount or its reference.
    */
   async wait(id: Hex, options: LevelOptions = {}): Promise<ProvenReceipt> {
-    return this.#wait(id, checkMembers(options, LEVEL_OPTIONS), "ask all");
+    return this.#wait(id, checkMembers(options, LEVEL_OPTIONS), "ask all").catch((no) => Promise.reject(ofAttempt(no)));
   }
 
   async #wait(id: Hex, { level = "final", signal }: LevelOptions, onPruned: Tour["onPruned"]): Promise<ProvenReceipt> {

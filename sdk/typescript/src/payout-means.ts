@@ -21,7 +21,9 @@ const MAX_RESERVES_BY_LIMITED_KEY = 2;
 
 export interface MeansCalls extends ClientCalls {
   readonly keys: Pick<Keys, "list">;
-  governance(options: Options): Promise<{ reserve: Amount; unit?: Amount; record_limit?: number; records_size?: number }>;
+  governance(
+    options: Options,
+  ): Promise<{ reserve: Amount; unit?: Amount; record_limit?: number; records_size?: number }>;
 }
 
 export interface Means {

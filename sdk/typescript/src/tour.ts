@@ -356,7 +356,7 @@ export class Tour {
         failure = new StaleError();
       } catch (error) {
         poll.failed(this.node);
-        failure = error;
+        failure = error instanceof TypeError ? new ProofError(`the answer is malformed: ${error.message}`) : error;
       }
       if (this.laps === 3 || failure instanceof SignerError) throw failure;
       await this.recover(failure);

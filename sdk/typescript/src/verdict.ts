@@ -1,6 +1,6 @@
 // What a client may conclude about a payment. It is Go's internal/verdict, and both play that package's cases.txt.
 
-import type { Level } from "./api.js";
+import type { Hex, Level } from "./api.js";
 import {
   DeclinedError,
   DeniedError,
@@ -11,6 +11,7 @@ import {
   UnprovenError,
 } from "./errors.js";
 import { rank } from "./level.js";
+import { putsUpFence } from "./declines.js";
 import { marksRequest } from "./purchase.js";
 
 /** What a client has checked against the validators' keys, apart from a denial and a claim of an expiry. */
@@ -73,9 +74,29 @@ export const othersMayPay = (no: unknown) => new UndecidedError(NO_ID, new Faile
 const pointsToAnotherAttempt = ({ reason, receipt }: DeclinedError): boolean =>
   (reason === "already_paid" || reason === "overtaken") && marksRequest(receipt.salt);
 
+/** The ends of single attempts, whose requests have not been asked about. */
+const unresolved = new WeakSet<object>();
+
+/** Marks a purchase's end if that does not speak for its request. Only a decline tells a purchase that is not given. */
+export function ofAttempt(error: unknown, purchase?: { salt: Hex }): unknown {
+  const decline = error instanceof DeclinedError ? error : undefined;
+  const salt = (decline?.receipt ?? purchase)?.salt;
+  const speaks =
+    decline && ((decline.isNews && putsUpFence(decline.receipt)) || decline.reason === "request_cancelled");
+  if (neverExecutes(error) && salt && marksRequest(salt) && !speaks) unresolved.add(error as Error);
+  return error;
+}
+
+/** Returns an error without that mark. */
+export const unmarked = (error: unknown): unknown =>
+  unresolved.has(error as Error)
+    ? Object.create(Object.getPrototypeOf(error), Object.getOwnPropertyDescriptors(error))
+    : error;
+
 /** Judges the error that a pursuit has ended with. That has waited for the level that was wanted. */
 export function verdictOn(error: unknown, othersOpen = false): Verdict {
   const wanted = "final";
+  othersOpen ||= unresolved.has(error as Error);
   if (error instanceof UndecidedError && error.cause instanceof FailedAttempt)
     return verdictOn(error.cause.cause, true);
   if (error instanceof DeclinedError) {
@@ -98,8 +119,9 @@ export const neverExecutes = (error: unknown): boolean =>
   error instanceof DeclinedError || error instanceof ExpiredError;
 
 /**
- * Whether an error from `pay`, `relay` or `payRequest` means that the account has not paid and never will, so that another
- * payment may take its place. `track` and `wait` follow one attempt, so give their errors to `resolveAttempt` first.
+ * Whether an error means that the account has not paid and never will, so that another payment may take its place.
+ * `track` and `wait` follow one attempt at a request, so give their errors to `resolveAttempt` first.
+ * An id alone does not show that it is such an attempt's, so never ask `wait` whether a request has expired.
  */
 export function safeToPayAfresh(error: unknown): error is DeclinedError | ExpiredError | RequestPaidError {
   return verdictOn(error).answer === "no";

@@ -261,6 +261,8 @@ test("a payout that its key or its account could not finish sends nothing", pati
     unit: 1n,
     stored: 0,
     reserves: 0,
+    allRecords: 0,
+    limit: 2 ** 33,
     frozen: false,
     stopped: false,
     key: undefined,

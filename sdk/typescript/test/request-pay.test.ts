@@ -140,6 +140,8 @@ test("a wallet is told of the request, and not of one attempt", { timeout: 180_0
       if (!bill.since && !bill.open) await assert.rejects(client.relay(await tap(phone)), sdk.UndecidedError);
       const declined = await tap(phone);
       assert.ok(sdk.safeToPayAfresh(await client.relay(declined).catch((no) => no)));
+      const ofAttempt = await client.wait(sdk.purchaseId(declined.purchase)).catch((no) => no);
+      assert.deepEqual([ofAttempt.reason, sdk.safeToPayAfresh(ofAttempt)], ["insufficient_funds", false]);
       await topUp(phone.address);
       await assert.rejects(client.relay(declined), sdk.UndecidedError); // By now another attempt may be on its way.
       const { id } = await client.relay(await tap(phone));
