@@ -364,6 +364,17 @@ func TestATransferIsRefundedByItsTransactionsHash(t *testing.T) {
 	}
 }
 
+func TestARefundWaitsForASaleThatMayYetBePaid(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		s := openShop(t)
+		revoked := s.Purchase(0, 1, 7)
+		s.sale = s.ID(revoked)
+		defer time.AfterFunc(time.Second/2, func() { s.skip(2 * time.Second) }).Stop()
+		defer time.AfterFunc(time.Second, func() { s.finalize(revoked) }).Stop()
+		equal(t, s.expect(0, "", nil).Amount, 7)
+	})
+}
+
 func TestAnIssueOfMoneyHasNoPayerToRefund(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		s := openShop(t)

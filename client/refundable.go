@@ -75,12 +75,20 @@ func (r *refundable) awaitOriginal(ctx context.Context) error {
 			return err
 		}
 		if asOf.FinalTime.Time().After(r.began.Add(chain.SlotDuration)) {
-			return cmp.Or(r.checkHeld(ctx, &status, asOf), fmt.Errorf("%w: the index does not hold %s", ErrNotRefundable, r.id))
+			if err := r.checkHeld(ctx, &status, asOf); err != nil || !r.mayYetExecute(asOf.FinalTime) {
+				return cmp.Or(err, fmt.Errorf("%w: the index does not hold %s", ErrNotRefundable, r.id))
+			}
 		}
 		if err := r.pause(ctx); err != nil {
 			return err
 		}
 	}
+}
+
+// mayYetExecute reports whether the purchase was alive at the call, and outlives a time. Its shop may have seen it paid, and then revoked.
+func (r *refundable) mayYetExecute(after api.Timestamp) bool {
+	expiry := r.id.Expiry()
+	return expiry != chain.Never && expiry.FirstSlot() <= chain.SlotAt(r.began)+1 && after < api.TimeOf(expiry.LastSlot())
 }
 
 // notFound returns as of when an index lacks a payment, or nil for any other error. Whether it would have had it is for checkHeld to say.

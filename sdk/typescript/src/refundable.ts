@@ -66,9 +66,16 @@ export class Refundable {
         // Only the answer itself says how far it holds: the status may be another index's, behind the same proxy.
         if ((error.asOf?.final_time ?? 0) <= this.began + SLOT_MS) continue;
         await this.#checkHeld(status, error.asOf?.since);
+        if (this.#mayYetExecute(error.asOf!.final_time!)) continue;
         throw new RefundError("not_refundable", `the index does not hold ${this.id}`);
       }
     }
+  }
+
+  /** Whether the purchase was alive at the call, and outlives a time. Its shop may have seen it paid, and then revoked. */
+  #mayYetExecute(after: number): boolean {
+    const last = lastSlot(this.id) * SLOT_MS;
+    return !isTransferId(this.id) && last - LONGEST_LIFETIME_MS <= this.began + SLOT_MS && after < last;
   }
 
   /** Throws if the index would lack the payment even if it had been made. */

@@ -190,6 +190,18 @@ test("a refund waits for the index to get the payment, but not for one that neve
   await assert.rejects(shop.refund(), { reason: "not_refundable" });
 });
 
+test("a refund waits for a sale that may yet be paid", async () => {
+  const shop = new Shop();
+  const expiry = Math.ceil(shop.now / 1000) + 10;
+  shop.sale = shop.execute({ payer: customer.address, payee: shop.key.address, amount: "7", expiry }).id;
+  const revoked = shop.ledger.pop()!;
+  shop.afterQueries(1, () => {
+    shop.now += 2000;
+    shop.afterQueries(4, () => shop.ledger.push(revoked));
+  });
+  assert.equal((await shop.refund()).amount, "7");
+});
+
 test("an issue of money has no payer to refund", async () => {
   const shop = new Shop();
   shop.ledger[0]!.payer = `0x${"00".repeat(20)}`;
