@@ -65,6 +65,9 @@ func (c *Client) ReadCard(ctx context.Context, card Card, request chain.Request)
 	if err := tap.askForSignature(card); err != nil {
 		return CardTap{}, fmt.Errorf("%w: %w", ErrCard, err)
 	}
+	if now, _ := c.nodes.clock.now(); purchase.Expiry.Time().Sub(now) < leastTapLife { // The card has taken its time.
+		return CardTap{}, ErrRequestEnding
+	}
 	return tap, nil
 }
 

@@ -444,6 +444,9 @@ func TestATillTakesNoTapThatItCouldNotGetPaid(t *testing.T) {
 			}
 		}
 		equal(c.t, errorOf(till.Take(c.ctx, c.card, c.sell(client.Sale{Amount: 1, Lifetime: 10 * time.Second}))), client.ErrRequestEnding)
+		slow := cardFunc(func(command []byte) ([]byte, error) { time.Sleep(3 * time.Second); return c.card.Transmit(command) })
+		equal(c.t, errorOf(till.Take(c.ctx, slow, c.sell(client.Sale{Amount: 1, Lifetime: 17 * time.Second}))), client.ErrRequestEnding)
+		c.card.Leave()
 		c.Nodes[0].SetHealth(true, true)
 		time.Sleep(35 * time.Second)
 		equal(c.t, errorOf(till.Take(c.ctx, c.card, c.sell(client.Sale{Amount: 1}))), client.ErrNoStamp)

@@ -41,8 +41,8 @@ const MAX_TAP_AGE_MS = 80_000;
 
 export const takesCards = (network: Network): boolean => network.committee.protocol >= 5;
 
-export function checkTapLife(request: PaymentRequest, now: number): void {
-  if (request.expiry * 1000 - now < LEAST_TAP_LIFE_MS)
+export function checkTapLife({ expiry }: PaymentRequest | Purchase, now: number): void {
+  if (expiry * 1000 - now < LEAST_TAP_LIFE_MS)
     throw new CardError("request_ending", "the request expires too soon for a card");
 }
 

@@ -377,7 +377,9 @@ export class Client {
       purchaseId(first) === purchaseId(purchaseOf(sale, holder.account));
     const purchase = isShared ? first : attempt(await this.#readFence(sale, holder.account, options.signal));
     const stamp = stampFor(purchase, await latestLocked(this.#nodes, purchase, options.signal));
-    return signTap(card, holder.key, purchase, stamp);
+    const tap = await signTap(card, holder.key, purchase, stamp);
+    checkTapLife(purchase, this.#timekeeper.now()); // The card may have taken its time.
+    return tap;
   }
 
   /** Tells of an attempt that was declined before this client began, so that `readCard` makes a new one. A `CardTill` does that itself. */
@@ -913,7 +915,7 @@ export class Client {
     return new Follower(new Tour(this.#nodes, signal), { ...params, accounts }).events();
   }
 
-  /** Returns a balance from a current node. It reflects all that this client has returned at that level. */
+  /** Returns a balance from a current node. It reflects every receipt and balance that this client has returned at that level. */
   async balance(account: string, options: LevelOptions = {}): Promise<Balance> {
     const { level = "final", signal } = checkMembers(options, LEVEL_OPTIONS);
     checkLevel(level);

@@ -161,6 +161,14 @@ test(
   },
 );
 
+test("a card that is too slow for its request gives no tap", { timeout: 120_000 }, async (t) => {
+  const client = await connect(t);
+  await client.time();
+  const request = client.newRequest({ payee: sdk.Key.generate().address, amount: 1n, lifetimeMs: 17_000 });
+  const slow: sdk.Card = { transmit: (command) => sleep(2000).then(() => card.transmit(command)) };
+  await assert.rejects(client.readCard(slow, request), { reason: "request_ending" });
+});
+
 test("a denied tap is never sent again, and one under another id not at all", { timeout: 120_000 }, async (t) => {
   const [client, store] = [await connect(t), new Map<sdk.Hex, string>()];
   const tap = await client.readCard(card, sell(client));

@@ -140,6 +140,7 @@ public final class Till implements Closeable {
     } catch (IOException | IllegalArgumentException e) {
       throw new TapException(Reason.CARD, "the card has not signed", e);
     }
+    if (purchase.expiry * 1000 - sighting.chainMillis() < LEAST_LIFE) throw new TapException(Reason.REQUEST_ENDING, "the card took too long for the request", null);
     try {
       saved.add(tap);
     } catch (IOException e) {

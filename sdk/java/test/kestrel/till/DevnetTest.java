@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.locks.LockSupport;
 
 /** A till on real processes. It waits for events, and holds nothing to a time. */
 final class DevnetTest {
@@ -102,6 +103,10 @@ final class DevnetTest {
     fails(TapException.Reason.REQUEST_ENDING, net.card(), till.newRequest(net.shop, 1, "", 5));
     fails(TapException.Reason.CARD, command -> new byte[] {0x6a, (byte) 0x82}, request(1));
     Card card = net.card();
+    fails(TapException.Reason.REQUEST_ENDING, command -> {
+      for (long until = System.nanoTime() + 2_000_000_000L; System.nanoTime() < until; ) LockSupport.parkNanos(until - System.nanoTime());
+      return card.transmit(command);
+    }, till.newRequest(net.shop, 1, "", 17));
     fails(TapException.Reason.CARD, command -> {
       if (command[0] != 0) throw new IOException("the card has left");
       return card.transmit(command);
