@@ -112,6 +112,7 @@ func (c *Client) submit(ctx context.Context, act *chain.Act, level chain.Level) 
 		} else if decided || errors.Is(err, ErrUnproven) {
 			return receipt, err
 		}
+		s.sendsAct = !s.used
 		if err := s.recover(ctx, err); err != nil && s.used {
 			return Receipt{}, fmt.Errorf("%w, and this client cannot learn by which act: %w", chain.ErrActVersionUsed, err)
 		} else if err != nil {

@@ -28,12 +28,19 @@ type habit struct {
 var inventedErrors = map[string]*api.Error{
 	"forbidden": api.Errorf(api.CodeForbidden, ""), "invalid_params": api.Errorf(api.CodeInvalidParams, ""), "no_method": api.Errorf(api.CodeNoMethod, ""),
 	"pruned": api.Errorf(api.CodePruned, ""), "behind": api.Errorf(api.CodeBehind, ""), "overloaded": api.Errorf(api.CodeOverloaded, ""),
-	"chain_ended": api.Errorf(api.CodeEnded, ""), "rate_limited": api.Errorf(api.CodeRateLimited, "").After(time.Second),
+	"a denial": api.Deny(chain.KeyUnknown), "chain_ended": api.Errorf(api.CodeEnded, ""), "rate_limited": api.Errorf(api.CodeRateLimited, "").After(time.Second),
 }
 
+// bareStates each take the place of an answer that has a state.
+var bareStates = []string{"pending", "dropped", "expired", "cancelled"}
+
 func (h *habit) alter(answer any) any {
+	time.Sleep(50 * time.Millisecond) // Or a client that asks again at once would stop the clock.
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	if told, _ := answer.(map[string]any); told["state"] != nil && slices.Contains(bareStates, h.how) {
+		return map[string]any{"id": told["id"], "state": h.how, "as_of": told["as_of"]}
+	}
 	if invented := inventedErrors[h.how]; invented != nil {
 		return invented
 	}
@@ -64,6 +71,9 @@ func (h *habit) draw(random *rand.Rand) []string {
 		byMember[member] = append(byMember[member], how)
 	}
 	drawn := slices.Sorted(maps.Keys(inventedErrors))
+	if byMember[".state"] != nil {
+		drawn = append(drawn, bareStates...)
+	}
 	for _, member := range slices.Sorted(maps.Keys(byMember)) {
 		if ways := byMember[member]; !raceDetector || strings.Count(member, ".") < 2 {
 			drawn = append(drawn, pick(random, ways...))

@@ -27,6 +27,8 @@ type tour struct {
 	unwilling []int
 	// isRead says that two of those are enough.
 	isRead bool
+	// sendsAct says that one lane's refusal is. It must not look for a more lenient one.
+	sendsAct bool
 }
 
 func (p *pool) tour() tour {
@@ -64,7 +66,7 @@ func (t *tour) recover(ctx context.Context, err error) error {
 	switch {
 	case hasCode(err, api.CodeNoMethod), hasCode(err, api.CodePruned) && t.OnPruned != retry.KeepAsking:
 		t.noteUnwilling()
-	case saysNever(err) && !refusal.Refused(): // An act that one lane refuses is not offered to a more lenient one.
+	case saysNever(err) && (!t.sendsAct || !refusal.Refused()):
 		again := t.noteUnwilling()
 		if t.isRefusedByAll(again) {
 			return err

@@ -107,6 +107,7 @@ export class Submission {
 
   async run(): Promise<Submitted> {
     for (;;) {
+      this.tour.sendsAct = false;
       try {
         return await this.#attempt(await this.tour.link());
       } catch (failure) {
@@ -132,6 +133,7 @@ export class Submission {
       if (failure instanceof RpcError && failure.reason === "act_version_used") return this.#fate(link);
       if (failure instanceof RpcError && failure.reason === "act_too_late") return this.#doubtLateness(link);
       this.tour.nodes.doubtLane(link);
+      this.tour.sendsAct = true;
       if (!(failure instanceof RpcError && failure.reason === "expired")) throw failure;
       this.#expiry = 0;
       throw new KestrelError("the lane's clock is ahead of the chain's");

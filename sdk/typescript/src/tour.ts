@@ -39,6 +39,8 @@ export class Tour {
   onPruned: "ask all" | "ask those in reach" | "keep asking" = "ask all";
   /** The operation is of use even if the chain has ended. */
   afterEnd = false;
+  /** One lane's refusal ends it. It must not look for a more lenient one. */
+  sendsAct = false;
   /** The nodes that say that what it looks for never executed, if that has no proof. */
   readonly absence: Quorum;
   readonly #poll: Poll;
@@ -197,8 +199,7 @@ export class Tour {
     if (this.failures === 1) this.#unwilling.clear();
     if (refusal?.reason === "no_method" || (refusal?.reason === "pruned" && this.onPruned !== "keep asking")) {
       this.#unwilling.add(this.node);
-    } else if (refusal?.retry === "never" && !refusal.refused) {
-      // An act that one lane refuses is not offered to a more lenient one.
+    } else if (refusal?.retry === "never" && !(this.sendsAct && refusal.refused)) {
       const again = this.#unwilling.has(this.node);
       this.#unwilling.add(this.node);
       if (this.#isRefusedByAll(again)) throw failure;

@@ -230,6 +230,8 @@ test("no altered member of an answer is believed", { timeout: 1_200_000 }, async
       const [want, wrong] = [await result(urls, 60_000), [] as string[]];
       assert.ok(!(want instanceof Error), want);
       const lies = oneForEachMember(truth[name]).filter(([how]) => how !== ".records as []");
+      for (const state of truth[name].state ? ["pending", "dropped", "expired", "cancelled"] : [])
+        lies.push([state, { id: truth[name].id, state, as_of: truth[name].as_of }]);
       const habits = [
         ...lies.map(([how, lie]) => [how, () => lie] as const),
         ...LASTING_ERRORS.map(([reason, retry]) => [reason, refusal(reason, retry) as () => unknown] as const),
