@@ -1,9 +1,11 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"time"
 
+	"kestrel/api"
 	"kestrel/chain"
 )
 
@@ -41,4 +43,41 @@ func (p *pursuit) noteRevocation() {
 	p.nodes.advisor.Suspect(p.Node, uptime())
 	p.Node = (p.Node + 1) % len(p.nodes.links)
 	p.stay.moved()
+}
+
+// A secondOpinion keeps a node that says "pending" from holding a wait, which has no send to hedge. It asks the others in turn, beside the wait.
+type secondOpinion struct {
+	// due is the uptime for the next question, and asked how many there have been.
+	due   time.Duration
+	asked int
+	// settledAt gets a node that says more.
+	settledAt chan int
+}
+
+// movesFromPending turns to another node once that has claimed a receipt.
+func (p *pursuit) movesFromPending() bool {
+	s, nodes := &p.second, p.nodes
+	select {
+	case p.Node = <-s.settledAt:
+		return true
+	default:
+	}
+	if s.settledAt == nil {
+		s.settledAt, s.due = make(chan int, 1), uptime()+longestStay
+	}
+	if uptime() < s.due || len(nodes.links) == 1 {
+		return false
+	}
+	other, question := (p.Node+1+s.asked%(len(nodes.links)-1))%len(nodes.links), api.PaymentParams{ID: p.id}
+	s.due, s.asked = uptime()+longestStay, s.asked+1
+	go func(ctx context.Context, settledAt chan<- int) {
+		var answer api.Payment
+		if l, err := nodes.link(ctx, other); err == nil && nodes.call(ctx, l, 0, api.MethodPayment, question, &answer) == nil && answer.Receipt != nil {
+			select {
+			case settledAt <- other:
+			default:
+			}
+		}
+	}(asSpare(nodes.open, true), s.settledAt)
+	return false
 }

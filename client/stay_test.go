@@ -55,3 +55,16 @@ func TestANodeThatReplaysAProvisionalReceiptIsLeft(t *testing.T) {
 		})
 	}
 }
+
+func TestANodeThatKeepsSayingPendingHoldsNoWait(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := startIn(t, chain.LatestProtocol, 2)
+		f.Run()
+		paid, err := f.pay(f.prepare(1, 50*time.Second), chain.Final)
+		must(t, err)
+		f.connectTo(f.altering(api.MethodPayment, stillPending), f.Nodes[1].URL)
+		ctx, cancel := context.WithTimeout(f.ctx, 4*time.Second)
+		defer cancel()
+		must(t, errorOf(f.Await(ctx, paid.ID, chain.Final)))
+	})
+}

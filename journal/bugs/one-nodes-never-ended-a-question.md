@@ -12,6 +12,9 @@
 A decline that is the call's own and puts up a fence asks nothing more. The Java till never gave up at a `never`.
 An act that one lane refuses still ends there: offering it to each lane in turn would find the most lenient one.
 
-**Cost.** A true `forbidden` takes a second node's round trip, and for a private read a second login. A card at a private network's printed code waits for that.
+The same test found two more. A node that kept saying `pending` held `Await` until the purchase's expiry, and for an Ethereum transfer for ever. Now another node is asked every 3 s beside the wait, which moves there if that claims a receipt.
+And a malformed answer from the SDK's only node came out of a read as a `TypeError`, which is now a `ProofError`.
 
-**Tests.** `TestNoLastingLieIsBelievedOrKeepsACallFromEnding`, "again and again" in `alterations.test.ts`, and Java's `LiarTest`.
+**Cost.** A long wait opens spare connections. A true `forbidden` takes a second node's round trip, and for a private read a second login. A card at a private network's printed code waits for that.
+
+**Tests.** `TestANodeThatKeepsSayingPendingHoldsNoWait`, `TestNoLastingLieIsBelievedOrKeepsACallFromEnding`, "again and again" in `alterations.test.ts`, and Java's `LiarTest`.

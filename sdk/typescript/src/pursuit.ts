@@ -27,7 +27,7 @@ import { SLOT_MS, hasEvidence, mayPrompt, signPaymentAsync } from "./purchase.js
 import { Unconfirmed } from "./quorum.js";
 import { belowSeals, checkSeals, sealFailure, sealReceipt } from "./seal.js";
 import type { Signer } from "./signer.js";
-import { Stay } from "./stay.js";
+import { SecondOpinion, Stay } from "./stay.js";
 import { Tour } from "./tour.js";
 import { isTransferId } from "./transfer.js";
 import { decide } from "./verdict.js";
@@ -104,6 +104,7 @@ export class Pursuit {
   readonly #hedger: Hedger;
   readonly #denials = new Denials();
   readonly #stay = new Stay();
+  readonly #second = new SecondOpinion();
 
   constructor(
     private readonly tour: Tour,
@@ -503,11 +504,21 @@ export class Pursuit {
     if (answer.state !== "pending" && answer.state !== "dropped") throw new StaleError();
     this.#executed = undefined;
     if (answer.state === "pending" && this.#expiredFor(VERDICT_DUE_MS)) throw new StaleError();
+    if (answer.state === "pending" && !this.wallet) this.#doubtPending();
     const tapRefused = this.#refusal && this.wallet?.key instanceof AbsentCard && !this.#expiredFor(0);
     if (answer.state === "pending" && tapRefused) throw new TapRefused(); // The customer is waiting, and can tap again.
     if (answer.state === "pending") return undefined;
     this.#denials.dropped();
     throw new Dropped("the payment was dropped");
+  }
+
+  #doubtPending(): void {
+    const { nodes, node } = this.tour;
+    const other = this.#second.instead(node, nodes.count, performance.now(), async (other) => {
+      const { connection } = await nodes.link(other, true);
+      return !!(await connection.call<Payment>("kestrel_payment", { id: this.id }, nodes.patienceMs)).receipt;
+    });
+    if (other !== undefined) throw new Moved(other);
   }
 
   /** How much longer the purchase can be sent, if the chain's time is known. */

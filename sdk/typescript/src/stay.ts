@@ -33,3 +33,29 @@ export class Stay {
     [this.#until, this.#revocations] = [undefined, 0];
   }
 }
+
+/** Keeps a node that says "pending" from holding a wait, which has no send to hedge. It asks the others in turn, beside the wait. */
+export class SecondOpinion {
+  #due: number | undefined;
+  #asked = 0;
+  #settledAt: number | undefined;
+
+  /** Returns another node, once that has claimed a receipt. */
+  instead(
+    node: number,
+    count: number,
+    now: number,
+    hasReceipt: (other: number) => Promise<boolean>,
+  ): number | undefined {
+    const settledAt = this.#settledAt;
+    this.#settledAt = undefined;
+    if (settledAt !== undefined || count === 1 || now < (this.#due ??= now + LONGEST_STAY_MS)) return settledAt;
+    const other = (node + 1 + (this.#asked++ % (count - 1))) % count;
+    this.#due = now + LONGEST_STAY_MS;
+    hasReceipt(other).then(
+      (has) => has && (this.#settledAt = other),
+      () => {},
+    );
+    return undefined;
+  }
+}

@@ -31,8 +31,7 @@ final class RetryTest {
     Advisor advisor = chain.nodes.advisor;
     for (Failure cutOff = new Failure(Json.object("data", Json.object("reason", "cut_off"))); chain.now() < 40_000; chain.run(250)) {
       RetryPolicy policy = new RetryPolicy(chain, advisor);
-      do policy.recover(cutOff, 10_000);
-      while (policy.node != 1 || !policy.hasTriedAll());
+      for (; policy.node != 1 || !policy.hasTriedAll(); chain.run(1)) policy.recover(cutOff, 10_000);
     }
     advisor.accepted(1, 10);
     advisor.served(1, 100);
