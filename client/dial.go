@@ -13,6 +13,7 @@ import (
 	"kestrel/api"
 	"kestrel/api/compact"
 	"kestrel/chain"
+	dialing "kestrel/internal/dial"
 	"kestrel/internal/retry"
 	"kestrel/internal/transport/socket"
 	"kestrel/internal/wait"
@@ -92,15 +93,16 @@ func closeLosers(greetings <-chan greeting, count int) {
 }
 
 // greetPatiently repeats greet for as long as the node, or a proxy before it, says to try later.
-// A silence is tried again too, unless it follows another: a balancer may have chosen a dead server, and a crowded node drops new connections.
+// A silence or a hang-up is tried again too, unless it follows another: a balancer may have chosen a dead server, and a crowded node drops new connections.
 func (p *pool) greetPatiently(ctx context.Context, node int, putOff func()) (*link, error) {
+	p.awaitLookup(ctx, node) // In the race, that holds up no other node. A later dial that gives up leaves the answer to the next.
 	giveUp, limited := ctx.Deadline()
 	if !limited {
 		giveUp = time.Now().Add(retry.ConnectPatience)
 	}
 	for refusals, silent := 0, false; ; refusals++ {
 		l, err := p.greet(ctx, node, p.config.ahead, putOff)
-		if silent = !silent && errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil && time.Now().Before(giveUp); silent {
+		if silent = !silent && (errors.Is(err, context.DeadlineExceeded) || dialing.HungUp(err)) && ctx.Err() == nil && time.Now().Before(giveUp); silent {
 			continue
 		} else if !saysLater(err) {
 			return l, err
@@ -124,11 +126,9 @@ func (p *pool) dial(ctx context.Context, node int) (*link, error) {
 
 // greet connects to a node, and asks what it serves. It changes nothing in the client. It calls putOff before it waits out a rate.
 func (p *pool) greet(ctx context.Context, node int, ahead *chain.Payment, putOff func()) (*link, error) {
-	if p.config.DialContext == nil {
-		socket.Prepare(ctx, p.config.URLs[node])
-	}
 	ctx, cancel := context.WithTimeout(ctx, 2*p.config.Patience) // for up to four round trips
 	defer cancel()
+	p.awaitLookup(ctx, node) // It is no part of a round trip.
 	began := uptime()
 	subprotocols := []string{compact.QuestionsSubprotocol, compact.Subprotocol, socket.TextOnly, compact.EventsSubprotocol, compact.DeflateSubprotocol, versionSubprotocol, api.GreetingSubprotocol}
 	if isSpare(ctx) {
@@ -144,6 +144,12 @@ func (p *pool) greet(ctx context.Context, node int, ahead *chain.Payment, putOff
 	l := &link{Conn: conn, node: node, roundTrip: (uptime() - began) / handshakes(p.config.URLs[node]), askingEpochs: make(chan struct{}, 1), line: make(chan struct{}, 1)}
 	l.place.spare = isSpare(ctx)
 	return l, p.closeOnError(l, l.introduce(ctx, p.clock.read, ahead, putOff))
+}
+
+func (p *pool) awaitLookup(ctx context.Context, node int) {
+	if p.config.DialContext == nil {
+		socket.Prepare(ctx, p.config.URLs[node])
+	}
 }
 
 // handshakes returns how many round trips it takes to connect: those of TCP, perhaps TLS, and the upgrade.

@@ -38,7 +38,7 @@ It goes by the parent's `closed`, which the id covers, and which begins with ver
 
 ## The clients of version 5
 
-Every receipt of version 6 has a form that version 5 knows, and no client executes. So the oldest client stays 5, which a genesis or a switch must say: one that names none shuts out all earlier clients.
+Every receipt of version 6 has a form that version 5 knows, and no client executes but [`verify`](bugs/verify-judged-a-later-version.md). So the oldest client stays 5, which a genesis or a switch must say: one that names none shuts out all earlier clients.
 `kestrel genesis`, the devnet and `act draft validators` name it. A draft by 0.4.0 does not, so the manual says to draft with the new program.
 
 The Java library asked whether the chain had reached its own latest version, to know whether it takes cards. Raising that number would have stopped it on every chain in version 5.

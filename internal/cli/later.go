@@ -10,6 +10,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/client"
+	"kestrel/internal/dial"
 	"kestrel/internal/retry"
 	"kestrel/internal/wait"
 )
@@ -31,7 +32,7 @@ func (t patientTransport) RoundTrip(request *http.Request) (*http.Response, erro
 	}
 	for refusals := 0; ; refusals++ {
 		response, err := t.Transport.RoundTrip(request)
-		if refusals == 0 && request.Method == http.MethodGet && os.IsTimeout(err) && ctx.Err() == nil {
+		if refusals == 0 && request.Method == http.MethodGet && (os.IsTimeout(err) || dial.HungUp(err)) && ctx.Err() == nil {
 			continue // The index's name may have another address.
 		} else if err != nil {
 			return nil, err

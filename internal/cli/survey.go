@@ -11,6 +11,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/client"
+	"kestrel/internal/dial"
 	"kestrel/internal/node/saves"
 	"kestrel/internal/protocol/successor"
 	"kestrel/internal/redact"
@@ -31,6 +32,9 @@ func (f *clientFlags) call(ctx context.Context, url, method string, params, resu
 	ctx, cancel := context.WithTimeout(ctx, surveyPatience)
 	defer cancel()
 	conn, err := client.DialWith(ctx, url, config)
+	if dial.HungUp(err) { // The node's name may have another address.
+		conn, err = client.DialWith(ctx, url, config)
+	}
 	if err != nil {
 		return err
 	}

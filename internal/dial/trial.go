@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io"
 	"net"
 	"sync"
 	"syscall"
@@ -17,9 +18,10 @@ const (
 )
 
 // A trial is a connection to one of a name's several addresses. A frozen server's kernel still takes connections,
-// so it would win every race. If no byte comes in time, the trial says its opening to the others, and moves to the first that answers.
+// so it would win every race. If no byte comes in time, or the server hangs up, the trial says its opening to the others, and moves to the first that answers.
 type trial struct {
 	rivals rivals
+	tried  sync.Once
 	// over ends once a byte has come, or the trial is closed.
 	over context.Context
 	end  context.CancelFunc
@@ -49,7 +51,7 @@ type answered struct {
 func newTrial(ctx context.Context, conn net.Conn, rivals rivals) *trial {
 	t := &trial{conn: conn, rivals: rivals}
 	t.over, t.end = context.WithCancel(context.WithoutCancel(ctx))
-	timer := time.AfterFunc(firstWordPatience, t.tryRivals)
+	timer := time.AfterFunc(firstWordPatience, func() { t.tried.Do(t.tryRivals) })
 	context.AfterFunc(t.over, func() { timer.Stop() })
 	return t
 }
@@ -60,6 +62,11 @@ func isRepeatable(opening []byte) bool {
 	const tlsHandshake = "\x16\x03"
 	asks := bytes.HasPrefix(opening, []byte("GET ")) || bytes.HasPrefix(opening, []byte("HEAD "))
 	return len(opening) < longestOpening && (bytes.HasPrefix(opening, []byte(tlsHandshake)) || asks && !bytes.Contains(opening, []byte("\r\nUpgrade:")))
+}
+
+// HungUp reports whether the other end has closed a connection, as a proxy does whose server is down.
+func HungUp(err error) bool {
+	return errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE)
 }
 
 func (t *trial) tryRivals() {
@@ -112,6 +119,9 @@ func (t *trial) Read(p []byte) (int, error) {
 		conn := t.conn
 		t.mu.Unlock()
 		n, err := conn.Read(p)
+		if n == 0 && HungUp(err) {
+			t.tried.Do(t.tryRivals)
+		}
 		if t.mu.Lock(); conn != t.conn {
 			continue
 		} else if n > 0 && t.over.Err() == nil {
@@ -133,6 +143,9 @@ func (t *trial) Write(p []byte) (int, error) {
 	}
 	t.mu.Unlock()
 	n, err := conn.Write(p)
+	if HungUp(err) {
+		t.tried.Do(t.tryRivals)
+	}
 	if err != nil && conn != t.current() {
 		return len(p), nil // The rival has had all of it.
 	}

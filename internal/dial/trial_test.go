@@ -78,7 +78,7 @@ func TestAFrozenAddressIsPassedOverWhileItsCallersStillWait(t *testing.T) {
 	t.Fatal("every connection is to the frozen server")
 }
 
-// servers has a name with an address for each delay. A server echoes what it reads after its delay, and counts the openings.
+// servers has a name with an address for each delay. A server echoes what it reads after its delay, or hangs up if that is negative, and counts the openings.
 func servers(t *testing.T, delays ...time.Duration) (_ net.Conn, heard *atomic.Int32) {
 	heard = new(atomic.Int32)
 	var ips []string
@@ -93,7 +93,7 @@ func servers(t *testing.T, delays ...time.Duration) (_ net.Conn, heard *atomic.I
 			opening := make([]byte, 100)
 			n, _ := far.Read(opening)
 			heard.Add(1)
-			if wait.For(t.Context(), delays[slices.Index(ips, strings.TrimSuffix(address, ":1"))]) {
+			if delay := delays[slices.Index(ips, strings.TrimSuffix(address, ":1"))]; delay >= 0 && wait.For(t.Context(), delay) {
 				_, _ = io.Copy(far, io.MultiReader(bytes.NewReader(opening[:n]), far))
 			}
 		}()
@@ -116,6 +116,7 @@ func TestAFirstConnectionGetsPastFrozenAddressesIfItsOpeningMayBeRepeated(t *tes
 	}{
 		{hello, []time.Duration{0, 0}, 0, 1},
 		{hello, []time.Duration{frozen, 0}, time.Second, 2},
+		{hello, []time.Duration{-1, -1, 0}, 0, 3},
 		{question, []time.Duration{frozen, frozen, 0}, 2 * time.Second, 3},
 		{question, []time.Duration{3 * time.Second, frozen}, 3 * time.Second, 2},
 		{"POST / HTTP/1.1\r\n\r\n", []time.Duration{frozen, 0}, frozen, 1},

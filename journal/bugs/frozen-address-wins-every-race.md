@@ -12,6 +12,7 @@
 Subscribers and commands then went on after 2 to 6 s, and the webhook after 18.
 
 That left a program's first connection at the frozen address. So after that second, a Go program also says its opening to the other addresses, and the connection moves to the first that answers. That covers TLS's hello, and a plain `GET` or `HEAD`.
+An independent test then showed that an address which hangs up, as a proxy does whose node is down, failed every command. That now counts as a silence, without the wait.
 
 **Not chosen.** Taking the addresses in turn needs no wrapper, but sends half of all new connections to the frozen server. A plain upgrade to a WebSocket is not repeated: it may carry a payment, and the second node's refusal would then not be sure. The libraries dial again after one silence.
 

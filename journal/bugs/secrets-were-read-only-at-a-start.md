@@ -9,5 +9,6 @@
 **Cause.** Both files were read once, while every other secret follows its file.
 
 **Fix.** Each is read for every new connection, so there is no signal to forget. While the file is faulty the earlier secret serves, and a faulty token raises `KestrelFileRefused`. A start puts up with the same.
+An independent test of the fix found that the password fell back to the one from the start, and not to the last.
 
 **Tests.** `TestAServerShowsTheLastGoodTokenOfItsFile`, `TestANewPasswordNeedsNoRestart`, and the step "Replace a node's token" in `TestRunbook`.

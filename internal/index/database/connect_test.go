@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -68,19 +69,22 @@ func TestANewPasswordNeedsNoRestart(t *testing.T) {
 	pool, err := postgres{url: "postgres://kestrel@" + listener.Addr().String() + "/kestrel?sslmode=disable&passfile=" + file, primary: new(primary)}.open(false)
 	check(t, err)
 	defer pool.Close()
-	check(t, os.WriteFile(file, []byte("*:*:*:*:new\n"), 0o600))
-	go pool.PingContext(t.Context()) //nolint:errcheck // The server hangs up.
-
-	conn, err := listener.Accept()
-	check(t, err)
-	defer conn.Close()
-	server := pgproto3.NewBackend(conn, conn)
-	_, err = server.ReceiveStartupMessage()
-	server.Send(&pgproto3.AuthenticationCleartextPassword{})
-	check(t, errors.Join(err, server.Flush(), server.SetAuthType(pgproto3.AuthTypeCleartextPassword)))
-	shown, err := server.Receive()
-	if password, _ := shown.(*pgproto3.PasswordMessage); err != nil || password.Password != "new" {
-		t.Fatalf("it showed %v, %v", shown, err)
+	for _, text := range []string{"*:*:*:*:new\n", ""} {
+		check(t, os.WriteFile(file, []byte(text), 0o600))
+		var ping sync.WaitGroup
+		ping.Go(func() { _ = pool.PingContext(t.Context()) }) // The server hangs up.
+		conn, err := listener.Accept()
+		check(t, err)
+		server := pgproto3.NewBackend(conn, conn)
+		_, err = server.ReceiveStartupMessage()
+		server.Send(&pgproto3.AuthenticationCleartextPassword{})
+		check(t, errors.Join(err, server.Flush(), server.SetAuthType(pgproto3.AuthTypeCleartextPassword)))
+		shown, err := server.Receive()
+		if password, _ := shown.(*pgproto3.PasswordMessage); err != nil || password.Password != "new" {
+			t.Errorf("with %q in the file it showed %v, %v", text, shown, err)
+		}
+		check(t, conn.Close())
+		ping.Wait()
 	}
 }
 

@@ -39,18 +39,21 @@ func (p postgres) open(bool) (*sql.DB, error) {
 	if err != nil {
 		return nil, err
 	}
-	pool := p.primary.openPool(*config, stdlib.OptionBeforeConnect(p.renewPassword))
+	pool := p.primary.openPool(*config, p.renewingPassword())
 	pool.SetMaxOpenConns(QueryConnections)
 	pool.SetMaxIdleConns(QueryConnections)
 	return pool, nil
 }
 
-// renewPassword reads the password's file again for each connection. While that has none, the one from the start serves.
-func (p postgres) renewPassword(_ context.Context, config *pgx.ConnConfig) error {
-	if fresh, err := pgx.ParseConfig(p.url); err == nil {
-		config.Password = cmp.Or(fresh.Password, config.Password)
-	}
-	return nil
+// renewingPassword reads the password's file again for each connection. While that has none, the last one serves.
+func (p postgres) renewingPassword() stdlib.OptionOpenDB {
+	return stdlib.OptionBeforeConnect(func(_ context.Context, config *pgx.ConnConfig) error {
+		if fresh, err := pgx.ParseConfig(p.url); err == nil && fresh.Password != "" {
+			p.primary.password.Store(&fresh.Password)
+		}
+		config.Password = *cmp.Or(p.primary.password.Load(), &config.Password)
+		return nil
+	})
 }
 
 func (p postgres) config() (*pgx.ConnConfig, error) {

@@ -18,6 +18,8 @@ import (
 // A primary keeps several pools on the PostgreSQL server that takes writes. When one connection finds its server read-only,
 // or a new one reaches another server, all are replaced: those that only read would never notice that it was left behind.
 type primary struct {
+	// password is the last that was read, or nil.
+	password  atomic.Pointer[string]
 	demotions atomic.Int64
 
 	mu sync.Mutex

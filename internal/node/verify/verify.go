@@ -97,6 +97,8 @@ func Run(ctx context.Context, g *genesis.Genesis, source Source, blocks Range) (
 	blocks, err := blocks.within(source.Final)
 	if err != nil {
 		return Summary{}, err
+	} else if runs := source.Network.Protocol; runs > chain.LatestProtocol {
+		return Summary{}, fmt.Errorf("%w: the chain runs version %d of the protocol, and this build implements only up to %d. Upgrade it", replica.ErrOutdated, runs, chain.LatestProtocol)
 	}
 	r := &replay{Source: source}
 	if blocks.First == 1 {

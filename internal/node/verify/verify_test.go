@@ -70,6 +70,19 @@ func TestItCatchesFalseSlices(t *testing.T) {
 	expectFalse(t, summary, err, "false slices")
 }
 
+func TestALaterVersionIsNotJudgedByOurRules(t *testing.T) {
+	network := chaintest.NewNetwork(3, 2, 1000)
+	node := grow(network, network.NewNode(replica.Options{}), nil)
+	later := *node.Network()
+	committee := *later.Committee
+	committee.Protocol = chain.LatestProtocol + 1
+	later.Committee = &committee
+	source := Source{Network: &later, Final: 5, Block: func(_ context.Context, params api.BlockParams) (api.Block, error) { return node.Block(params) }}
+	if _, err := Run(t.Context(), network.Genesis, source, Range{}); !errors.Is(err, replica.ErrOutdated) {
+		t.Fatalf("got %v", err)
+	}
+}
+
 func TestItCatchesWhatASourceChanges(t *testing.T) {
 	network := chaintest.NewNetwork(3, 2, 1000)
 	node := grow(network, network.NewNode(replica.Options{}), nil)

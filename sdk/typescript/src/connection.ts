@@ -22,7 +22,6 @@ const OVERLOADED = 2001;
 const LONGEST_REFUSAL = 4096;
 const CROWDED_PAUSE_MS = 250;
 const GREETING_CALLS = 2;
-const LOOKUP_PATIENCE_MS = 60_000;
 
 /** Reads a Retry-After header, which has seconds or a date. */
 function retryAfterMs(header = ""): number {
@@ -43,6 +42,9 @@ async function nodesOwnRefusal(body: AsyncIterable<unknown>): Promise<ErrorObjec
 
 /** The node fell silent. */
 export class Silence extends ConnectionError {}
+
+/** The other end closed a connection before it opened, as a proxy does whose node is down. Only Node tells of that. */
+export class HangUp extends ConnectionError {}
 
 /** The connection was dropped because its events were not being read. That is no fault of the node's. */
 export class Overflow extends ConnectionError {}
@@ -148,22 +150,27 @@ export class Connection {
     this.#socket.onopen = () => this.#waiters.get("open")?.resolve(undefined);
     this.#socket.onmessage = ({ data }) => this.#receive(data);
     // Browsers give no message.
-    this.#socket.onerror = ({ message = "" }) =>
-      message.includes("alert internal error")
-        ? this.close(new RpcError(this.#later("refuses the TLS handshake, as a crowded node does", CROWDED_PAUSE_MS)))
-        : this.#drop(message || "the connection failed");
+    this.#socket.onerror = ({ message = "", error }) => {
+      if (message.includes("alert internal error"))
+        this.close(new RpcError(this.#later("refuses the TLS handshake, as a crowded node does", CROWDED_PAUSE_MS)));
+      else if (error?.code === "ECONNRESET" && this.#waiters.has("open"))
+        this.close(new HangUp(`${this.url}: ${message}`));
+      else this.#drop(message || "the connection failed");
+    };
     this.#socket.onclose = () => this.#drop("the connection closed");
   }
 
-  /** The patience does not cover the look-up, which costs the system 5 s for a silent name server. */
-  async opened(patienceMs: number): Promise<void> {
+  /** Returns how long the handshakes took. The look-up has a patience of its own, since a silent name server costs the system 5 s. */
+  async opened(patienceMs: number, lookupPatienceMs = patienceMs): Promise<number> {
     try {
       if (this.#lookup) {
-        const lookedUp = this.#wait("lookup", LOOKUP_PATIENCE_MS);
+        const lookedUp = this.#wait("lookup", lookupPatienceMs);
         void this.#lookup.then(() => this.#waiters.get("lookup")?.resolve(undefined));
         await lookedUp;
       }
-      await this.#wait("open", patienceMs + throttle.delayMs(performance.now()));
+      const began = performance.now();
+      await this.#wait("open", patienceMs + throttle.delayMs(began));
+      return performance.now() - began;
     } catch (failure) {
       throttle.failed(performance.now());
       turns.set(this.url, Math.max(turns.get(this.url) ?? 0, this.#turn + 1));

@@ -1,7 +1,7 @@
 import { Advisor } from "./advisor.js";
 import type { Anchor, Block, Certificate, EndProof, EpochProof, Genesis, Hex, Status } from "./api.js";
 import { ChainClock, type Instant, TIME_TOLERANCE_MS, readDeviceClocks } from "./clock.js";
-import { Connection, Silence } from "./connection.js";
+import { Connection, HangUp, Silence } from "./connection.js";
 import { RecentDeclines } from "./declines.js";
 import { DrawnAttempts } from "./drawn.js";
 import { PayQueue } from "./pay-queue.js";
@@ -54,6 +54,17 @@ export interface Link {
   /** The latest answer to `Nodes.glanceAt`, and whether another is awaited. */
   glance?: Glance;
   glancing?: boolean;
+}
+
+/** In the race for the first link, a slow look-up holds up no other node. */
+const LOOKUP_PATIENCE_MS = 60_000;
+
+interface GreetOptions {
+  putOff?: () => void;
+  signal?: AbortSignal;
+  payment?: Hex;
+  spare?: boolean;
+  lookupPatienceMs?: number;
 }
 
 /** What a node has said of itself, before any of it is checked. */
@@ -265,9 +276,18 @@ export class Nodes {
   async #greetPatiently(node: number, putOff: () => void, signal: AbortSignal): Promise<Greeting> {
     for (let refusals = 0, silent = false, giveUp = performance.now() + CONNECT_PATIENCE_MS; ; refusals++) {
       try {
-        return await this.#greet(node, { putOff, signal, payment: this.ahead?.payment });
+        return await this.#greet(node, {
+          putOff,
+          signal,
+          payment: this.ahead?.payment,
+          lookupPatienceMs: LOOKUP_PATIENCE_MS,
+        });
       } catch (failure) {
-        silent = !silent && failure instanceof Silence && !signal.aborted && performance.now() < giveUp;
+        silent =
+          !silent &&
+          (failure instanceof Silence || failure instanceof HangUp) &&
+          !signal.aborted &&
+          performance.now() < giveUp;
         if (silent) continue; // A balancer may choose better, and a crowded node drops new connections.
         // A program that has just restarted may find its token's places still taken.
         if (!(failure instanceof RpcError && (failure.retry === "later" || failure.reason === "too_many_connections")))
@@ -281,14 +301,10 @@ export class Nodes {
   }
 
   /** Connects to a node, and asks what it serves. That changes nothing in the client. It calls `putOff` before it waits out a rate. */
-  async #greet(
-    node: number,
-    { putOff, signal, payment, spare }: { putOff?: () => void; signal?: AbortSignal; payment?: Hex; spare?: boolean },
-  ): Promise<Greeting> {
+  async #greet(node: number, { putOff, signal, payment, spare, lookupPatienceMs }: GreetOptions): Promise<Greeting> {
     if (this.closed) throw new ClosedError();
     for (const old of this.#connections) if (old.failure) this.#connections.delete(old);
     const connection = new Connection(this.urls[node]!, this.#token, true, payment, spare);
-    const dialed = performance.now();
     connection.onSilence = () => this.advisor.unanswered(node, performance.now());
     this.#connections.add(connection);
     const noteLimit = (failure: unknown) => {
@@ -301,9 +317,9 @@ export class Nodes {
       return { asked, status, roundTripMs: performance.now() - began };
     };
     try {
-      await connection.opened(this.patienceMs);
+      const openingMs = await connection.opened(this.patienceMs, lookupPatienceMs);
       // TCP, perhaps TLS, and the upgrade took a round trip each. The status may take none.
-      const handshakeMs = (performance.now() - dialed) / (/^(https|wss):/.test(connection.url) ? 3 : 2);
+      const handshakeMs = openingMs / (/^(https|wss):/.test(connection.url) ? 3 : 2);
       const [{ genesis }, told] = await Promise.all([
         waitOutRate(() => this.#askGenesis(connection).catch(noteLimit), signal),
         waitOutRate(() => askStatus().catch(noteLimit), signal),

@@ -4,22 +4,26 @@ import { once } from "node:events";
 import { createServer, type AddressInfo } from "node:net";
 import { test } from "node:test";
 import { WebSocketServer } from "ws";
-import { Connection, LAST_LOOK_MS } from "../src/connection.js";
+import { Connection } from "../src/connection.js";
 
-test("the system alone resolves a name, however long past the patience that takes", { timeout: 60_000 }, async (t) => {
+test("a slow look-up fails only an impatient dial, is shared, and is no round trip", { timeout: 60_000 }, async (t) => {
   const node = new WebSocketServer({ host: "127.0.0.1", port: 0 });
   t.after(() => node.close());
   await once(node, "listening");
-  const asked = t.mock.method(dns, "lookup", (_host: string, _options: object, done: (...answer: unknown[]) => void) =>
-    setImmediate(() => {
-      t.mock.timers.tick(15_000);
-      t.mock.timers.tick(LAST_LOOK_MS);
-      done(null, [{ address: "127.0.0.1", family: 4 }]);
-    }),
+  const asked = t.mock.method(
+    dns,
+    "lookup",
+    (_host: string, _options: object, _done: (...all: unknown[]) => void) => {},
   );
-  t.mock.timers.enable({ apis: ["setTimeout"] });
-  const connection = new Connection(`http://short:${(node.address() as AddressInfo).port}`);
-  await connection.opened(1500).finally(() => connection.close());
+  const open = (patienceMs: number, lookupPatienceMs?: number) => {
+    const connection = new Connection(`http://short:${(node.address() as AddressInfo).port}`);
+    return connection.opened(patienceMs, lookupPatienceMs).finally(() => connection.close());
+  };
+  const patient = open(30_000, 60_000);
+  await assert.rejects(open(100), /fell silent/);
+  const answered = performance.now();
+  asked.mock.calls[0]!.arguments[2]!(null, [{ address: "127.0.0.1", family: 4 }]);
+  assert.ok((await patient) <= performance.now() - answered);
   assert.deepEqual(
     asked.mock.calls.map((call) => call.arguments[0]),
     ["short"],
