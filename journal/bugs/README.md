@@ -548,6 +548,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [A token was held to its address's connections](token-is-held-to-its-addresses-connections.md).
 - [A transfer over its key's budget hung the wallet](transfer-over-budget-hangs-the-wallet.md).
 - [A client that offered its subprotocols on two lines was refused as too old](two-header-lines-count-as-an-old-client.md).
+- [`verify` judged a later version by its own rules](verify-judged-a-later-version.md).
 - [In a halt, viem's synchronous send timed out without a hash](viems-sync-send-times-out-without-a-hash.md).
 - [A wait at a stale node slept through its lock](wait-misses-lock-on-stale-node.md).
 - [A watcher without credentials missed its deposits](watcher-without-credentials-misses-deposits.md).
@@ -555,7 +556,8 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 
 ## Clients
 
-- **Open:** [A node chose the rules that a client went by](a-node-chose-the-clients-rules.md).
+- **Open:** [A clock said whether a decline was new](a-clock-dated-a-decline.md).
+- **Open:** [One attempt's end was called safe to pay afresh](an-attempts-end-was-called-safe.md).
 - **Open:** [A name's frozen first address won every race](frozen-address-wins-every-race.md).
 - **Open:** [A payout paid again under another form of its id](payout-id-from-another-machine-pays-again.md).
 - [A backlog's age left out a halt](a-backlogs-age-left-out-a-halt.md).
@@ -573,6 +575,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [A link's decline takes 23 s, and its prompt had only 20](a-links-decline-took-23-seconds.md).
 - [A lock's cursor hid an omitted event](a-lock-hid-an-omitted-event.md).
 - [A node can hide a freeze beside a proven balance](a-node-can-hide-a-freeze.md).
+- [A node chose the rules that a client went by](a-node-chose-the-clients-rules.md).
 - [A node's answer switched one of the SDK's checks off](a-nodes-answer-switched-a-check-off.md).
 - [A page could not read the index's time](a-page-could-not-read-the-indexs-time.md).
 - [A payout overlooked the reserve that its account already keeps](a-payout-overlooked-the-reserve-that-its-account-keeps.md).
@@ -582,11 +585,13 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [A refund left no time for a prompt](a-refund-left-no-time-for-a-prompt.md).
 - [A released gate refused a new phone](a-released-gate-refused-a-new-phone.md).
 - [A restarted till repeated a decline](a-restarted-till-repeated-a-decline.md).
+- [A sale that was still on its way was called not refundable](a-revoked-sale-was-called-not-refundable.md).
 - [Rows that another run had paid were called unpaid](a-rivals-rows-were-called-unpaid.md).
 - [A row's receipt without a seq spoiled later reads](a-row-without-a-seq-spoiled-later-reads.md).
 - [A saved use of a code missed its private fence](a-saved-use-of-a-code-missed-its-private-fence.md).
 - [A script paid a mistyped address](a-script-paid-a-mistyped-address.md).
 - [A till whose nodes were all silent looked online](a-silent-stream-looked-online.md).
+- [A slow card left its tap no time](a-slow-card-left-its-tap-no-time.md).
 - [A request that was stored with nulls was called unpaid](a-stored-request-with-nulls.md).
 - [A till asked only one node about a pruned link](a-till-asked-only-one-node-for-a-pruned-link.md).
 - [A use of a code was sent before it was saved](a-use-was-sent-before-it-was-saved.md).
@@ -607,6 +612,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [A capture kept a verdict from before its probe](capture-kept-a-verdict-from-before-its-probe.md).
 - [A capture built on a step that was then revoked](capture-of-all-takes-less-after-a-revocation.md).
 - [A capture with other parts passed for a repeat](capture-with-other-parts-passed-for-a-repeat.md).
+- [Clients returned to a node too soon, or too late](clients-returned-too-soon-or-too-late.md).
 - [Clients stayed on an undone side while it was shorter than the restart's base](clients-stay-on-a-shorter-undone-side.md).
 - [Clients stayed on the side of a restart that they knew to be overruled](clients-stay-on-an-overruled-restart.md).
 - [A slow payout hung for minutes after a failure](closed-client-goes-on-with-a-slow-payout.md).
@@ -669,6 +675,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [One node spoiled or held up what a card signs](one-node-spoils-what-a-card-signs.md).
 - [With the index down, one node called an open hold closed](one-node-still-calls-an-open-hold-closed.md).
 - [One node could stretch what a client signed](one-node-stretched-the-time.md).
+- [One node's "never" ended a question](one-nodes-never-ended-a-question.md).
 - [One node's "never" ended a tap](one-nodes-never-ends-a-tap.md).
 - [One stray point divided a payroll by a thousand](one-stray-point-divides-a-payroll.md).
 - [One stray point multiplied a payout by a thousand](one-stray-point-multiplies-a-payout.md).
@@ -773,6 +780,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [A member that was back after a stop was told of its time away](a-member-back-after-a-stop-was-told-its-absence.md).
 - [A member that came back just after a restart brought its group all its sales from while it was away](a-restart-revived-a-leaver.md).
 - [Some restores asked nobody to recheck](a-restore-asked-nobody-to-recheck.md).
+- [An edit that the index saw overruled its date](a-seen-edit-overruled-its-date.md).
 - [Commands passed on a stale index's "no such thing"](a-stale-indexs-no-was-passed-on.md).
 - [One account in many groups stopped the books of all](account-in-many-groups-stops-the-books.md).
 - [A sealed history failed while sealing was paused](all-history-fails-while-sealing-is-paused.md).
