@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"bufio"
 	"context"
 	"io"
 	"net"
@@ -61,16 +62,25 @@ func TestNodesAreReachedThroughTheEnvironmentsProxy(t *testing.T) {
 func TestConnectGetsPastABalancersDeadServer(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		f := start(t, 1)
-		var dials atomic.Int64
-		balancer := func(ctx context.Context, network, address string) (net.Conn, error) {
-			if dials.Add(1) == 1 {
-				<-ctx.Done()
-				return nil, ctx.Err()
+		for _, hangsUp := range []bool{false, true} {
+			var dials atomic.Int64
+			balancer := func(ctx context.Context, network, address string) (net.Conn, error) {
+				if dials.Add(1) > 1 {
+					return f.DialContext(ctx, network, address)
+				} else if !hangsUp {
+					<-ctx.Done()
+					return nil, ctx.Err()
+				}
+				near, far := net.Pipe()
+				go func() {
+					_, _ = http.ReadRequest(bufio.NewReader(far))
+					_ = far.Close()
+				}()
+				return near, nil
 			}
-			return f.DialContext(ctx, network, address)
+			c, err := client.Connect(f.ctx, client.Config{DialContext: balancer, URLs: f.URLs()})
+			must(t, err)
+			c.Close()
 		}
-		c, err := client.Connect(f.ctx, client.Config{DialContext: balancer, URLs: f.URLs()})
-		must(t, err)
-		c.Close()
 	})
 }

@@ -35,6 +35,17 @@ test("connecting gets past a balancer's dead server", async (t) => {
   await assert.rejects(Client.connect({ urls: [url] }), /response: 418/);
 });
 
+test("connecting gets past a proxy that hangs up", async (t) => {
+  let requests = 0;
+  const proxy = http.createServer((request, response) =>
+    ++requests > 1 ? response.writeHead(418).end() : request.socket.destroy(),
+  );
+  await once(proxy.listen(0, "127.0.0.1"), "listening");
+  t.after(() => proxy.close());
+  const url = `http://127.0.0.1:${(proxy.address() as net.AddressInfo).port}`;
+  await assert.rejects(Client.connect({ urls: [url] }), /response: 418/);
+});
+
 test("a handshake that is refused with internal_error says to try later", async (t) => {
   const alert = Uint8Array.of(21, 3, 3, 0, 2, 2, 80);
   const node = net.createServer((socket) => socket.on("error", () => {}).once("data", () => socket.end(alert)));
