@@ -58,7 +58,7 @@ func TestAPurchaseThatHasWaitedOutAHaltDoesNotYield(t *testing.T) {
 		for ; now < 3*time.Second+closed; now += observeInterval {
 			l.Observe(now, health.Load{Backlog: 100 * ms}, now < 2*time.Second || now >= 2*time.Second+closed)
 		}
-		l.shortage.refuse(now, memory)
+		l.shortage.refuse(now, memory, memory)
 		l.excess = excess{refused: 5000, admitted: 1000, returning: 2000}
 		if refusal, hold := l.Decide(now, Request{LaneOpen: true, Age: 3 * time.Second}); (refusal == nil && !hold) != wantAdmitted {
 			t.Errorf("after the lane was closed for %v, the refusal is %v", closed, refusal)
@@ -92,7 +92,7 @@ func TestTheCrowdThatReturnsAfterAHaltIsHeldForLonger(t *testing.T) {
 func TestALaneWhoseLimitHasOutgrownItsDemandHoldsAgain(t *testing.T) {
 	for demand, wantHold := range map[float64]bool{550: true, 650: false} {
 		l := Limiter{share: share{limit: 600}, demand: demand, excess: excess{shoppers: demand, admitted: 500}, contact: contact{open: true}}
-		l.shortage.refuse(0, memory)
+		l.shortage.refuse(0, memory, memory)
 		if refusal, hold := l.Decide(0, Request{LaneOpen: true}); hold != wantHold {
 			t.Errorf("at %v a second, a payment that finds the bucket empty gets %v", demand, refusal)
 		}

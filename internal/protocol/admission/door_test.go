@@ -107,7 +107,7 @@ func TestSheddingGivesTheSameAnswersSooner(t *testing.T) {
 func TestAnOverloadedLaneChecksNoPurchaseThatIsTooOldForTheNextBlock(t *testing.T) {
 	for slot, wantShed := range map[chain.Slot]bool{198: false, 199: true, 300: true} {
 		d := &Door{Now: func() time.Duration { return time.Second }}
-		d.limiter.shortage.refuse(0, time.Hour)
+		d.limiter.shortage.refuse(0, time.Hour, time.Hour)
 		d.limiter.shortage.blame(time.Hour, crowd)
 		d.Observe(time.Hour, func(*Limiter) health.Load { return health.Load{Slot: slot} })
 		payment := &chain.Payment{Purchase: chain.Purchase{Expiry: 100}} // whose last slot is 199

@@ -56,7 +56,7 @@ func TestAfterARushOldPurchasesGetOnlyTheTimeThatNewOnesLeave(t *testing.T) {
 		admitted := false
 		d := Door{Now: func() time.Duration { return time.Minute }, Check: func(Caller) bool { admitted = true; return true }}
 		d.Observe(time.Hour, func(*Limiter) health.Load { return health.Load{Slot: slot, Backlog: test.backlog} })
-		if d.limiter.shortage.refuse(0, time.Hour); test.afterRush {
+		if d.limiter.shortage.refuse(0, time.Hour, time.Hour); test.afterRush {
 			d.limiter.excess = excess{refused: 5000, admitted: 1000, returning: 2000}
 		}
 		purchase := chain.Purchase{Amount: 1, Expiry: chain.ExpiryAt(slot.Start().Add(test.left))}
@@ -69,7 +69,7 @@ func TestAfterARushOldPurchasesGetOnlyTheTimeThatNewOnesLeave(t *testing.T) {
 
 func TestRefusalsOfShortLivedPurchasesDoNotKeepEachOtherGoing(t *testing.T) {
 	l := Limiter{excess: excess{refused: 5000, admitted: 1000, returning: 2000}}
-	l.shortage.refuse(0, memory)
+	l.shortage.refuse(0, memory, memory)
 	l.shortage.blame(time.Hour, crowd)
 	for now := observeInterval; now < time.Minute; now += observeInterval {
 		l.Observe(now, health.Load{Backlog: 100 * ms}, true)

@@ -340,7 +340,7 @@ func TestWhichRefusalAClosedLaneGives(t *testing.T) {
 		l.Observe(time.Minute+test.closedFor, test.load, false)
 		refusal, hold := l.Decide(time.Minute+test.closedFor, test.request)
 		if hold && !test.request.LaneOpen { // only while it waits for news
-			refusal, _ = l.Decide(time.Minute+test.closedFor+newsTime, test.request)
+			refusal, _ = l.Decide(time.Minute+test.closedFor+LongestHold, test.request)
 		}
 		if refusal == nil || refusal.Code != test.want || refusal.Data.Scope != api.ScopeSend {
 			t.Errorf("%s: got %+v", name, refusal)
@@ -376,7 +376,10 @@ func TestALaneThatClosesForAMomentHoldsPaymentsAndRefusesNone(t *testing.T) {
 	}
 	stayOpen(1540*ms, 2*time.Second)
 	l.Observe(2*time.Second, health.Load{}, false)
-	if refusal, _ := l.Decide(2*time.Second+newsTime, request); resumed != 2 || refusal == nil || refusal.Code != api.CodeCutOff {
+	if _, hold := l.Decide(2*time.Second+LongestHold-ms, request); !hold {
+		t.Error("it refuses before it has been closed for a slot")
+	}
+	if refusal, _ := l.Decide(2*time.Second+LongestHold, request); resumed != 2 || refusal == nil || refusal.Code != api.CodeCutOff {
 		t.Errorf("%d went on, and a lane that stays closed answers %v", resumed, refusal)
 	}
 }
@@ -547,9 +550,13 @@ func testFalseAlarm(t *testing.T, shared time.Duration) {
 func TestOnceAPaymentHasWaitedTooLongTheRestAreRefusedAtOnce(t *testing.T) {
 	m, flows := onShrunkLinks()
 	m.run(time.Second, flows...)
-	for range 2000 {
-		if m.run(ms, flows...); len(m.limiters[1].held) > 0 {
-			t.Fatalf("at %v it holds %d", m.now, len(m.limiters[1].held))
+	for began := m.now; m.now < began+2*time.Second; {
+		m.run(ms, flows...)
+		// Those that were already held keep their deadlines. A later one waits only behind those, while they get room.
+		for _, p := range m.limiters[1].held {
+			if waited := m.now - p.since; m.now > began+LongestHold || p.since >= began && waited > 2*observeInterval {
+				t.Fatalf("at %v it has held one for %v", m.now, waited)
+			}
 		}
 	}
 }

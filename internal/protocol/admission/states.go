@@ -8,7 +8,7 @@ import (
 
 // A mode says what becomes of a payment that finds no room.
 //
-//	holding ──one has waited too long, or the checks are full──▶ refusing ──no refusal for a second──▶ holding
+//	holding ──one has waited too long, or the checks are full──▶ refusing ──refusals become rare──▶ holding
 type mode uint8
 
 const (
@@ -42,9 +42,9 @@ func (s *shortage) mode(now time.Duration) mode {
 	return holding
 }
 
-// refuse enters the mode refusing, for at least so long.
-func (s *shortage) refuse(now, lasts time.Duration) {
-	s.refusingUntil = max(s.refusingUntil, now+lasts)
+// refuse enters the mode refusing, or prolongs it, by a refusal's weight. It does so for at most so long from now.
+func (s *shortage) refuse(now, weight, most time.Duration) {
+	s.refusingUntil = max(s.refusingUntil, min(max(s.refusingUntil, now)+weight, now+most))
 }
 
 func (s *shortage) cause(now time.Duration) cause {
@@ -72,7 +72,7 @@ func (s *shortage) isOverload(now time.Duration) bool {
 //	inTouch ──the lane closes, or is not acknowledged──▶ outOfTouch ──it opens, and is acknowledged──▶ inTouch
 //
 // A validator that was briefly short of processor time takes its peers for silent until their next statuses. So a lane that
-// has just closed, or whose process has just stalled, is only inDoubt: it holds every payment, and refuses none.
+// has just closed, or whose process has just stalled, is only inDoubt: it holds every payment until its deadline.
 type touch uint8
 
 const (
@@ -121,11 +121,12 @@ func (c *contact) predatesHalt(now, age time.Duration) bool {
 	return c.haltedAt != 0 && age > 0 && now-age < c.haltedAt+chain.SlotDuration
 }
 
-// noteGap takes the time since the last observation.
-func (c *contact) noteGap(now, gap time.Duration) {
-	if c.isInTouch() && gap > leastStall && gap < longestStall {
+// noteGap takes the time since the last observation, and reports whether that was a stall.
+func (c *contact) noteGap(now, gap time.Duration) (stalled bool) {
+	if stalled = c.isInTouch() && gap > leastStall && gap < longestStall; stalled {
 		c.doubtUntil = now + LongestHold
 	}
+	return stalled
 }
 
 func (c *contact) observe(now time.Duration, open, unacknowledged bool) {
@@ -135,7 +136,9 @@ func (c *contact) observe(now time.Duration, open, unacknowledged bool) {
 	if !open && now-c.inTouchAt > chain.SlotDuration {
 		c.haltedAt = now
 	}
-	if c.open && !open {
+	if c.isInTouch() && !open { // The others hear us, so no lane would do better.
+		c.doubtUntil = max(c.doubtUntil, now+LongestHold)
+	} else if c.open && !open {
 		c.doubtUntil = max(c.doubtUntil, now+newsTime)
 	}
 	if c.open, c.unacknowledged = open, unacknowledged; c.isInTouch() {

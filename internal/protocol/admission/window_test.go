@@ -346,7 +346,7 @@ func (q *quietLane) run(d time.Duration, load health.Load) {
 func TestFalseAlarmsDoNotKeepALaneRefusing(t *testing.T) {
 	var q quietLane
 	q.run(time.Second, health.Load{})
-	q.shortage.refuse(q.now, memory)
+	q.shortage.refuse(q.now, memory, memory)
 	for range 20 {
 		q.refusals = 0
 		q.run(60*ms, health.Load{Unconfirmed: 200 * ms})
