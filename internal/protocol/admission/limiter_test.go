@@ -550,13 +550,9 @@ func testFalseAlarm(t *testing.T, shared time.Duration) {
 func TestOnceAPaymentHasWaitedTooLongTheRestAreRefusedAtOnce(t *testing.T) {
 	m, flows := onShrunkLinks()
 	m.run(time.Second, flows...)
-	for began := m.now; m.now < began+2*time.Second; {
-		m.run(ms, flows...)
-		// Those that were already held keep their deadlines. A later one waits only behind those, while they get room.
-		for _, p := range m.limiters[1].held {
-			if waited := m.now - p.since; m.now > began+LongestHold || p.since >= began && waited > 2*observeInterval {
-				t.Fatalf("at %v it has held one for %v", m.now, waited)
-			}
+	for range 2000 {
+		if m.run(ms, flows...); len(m.limiters[1].held) > 0 {
+			t.Fatalf("at %v it holds %d", m.now, len(m.limiters[1].held))
 		}
 	}
 }
