@@ -62,3 +62,19 @@ A handover takes two round trips, which was more than a slot, so every lock was 
 | 200 ms: refused; dropped; late verdicts | 14,154; 40; 321 | 3,309; **473**; 64 |
 
 At 200 ms sub-blocks took up to 850 ms for seconds after the change, probably while the transport's windows grew back. Lanes that are open now lose some of what closed ones refused.
+
+## A deadline for each payment
+
+The review proposed to drop the mode `refusing`, and to hold whatever the queue before it allows. We did not build that: in a lasting overload every accepted payment would first wait for 500 ms, and the token bucket already absorbs 100 ms of chance.
+What [was wrong](bugs/one-long-wait-refused-all.md) is that one payment's deadline was everybody's, and that any refusal renewed the mode for a second. A refusal now prolongs it by the time of twenty admissions.
+
+| | before | everywhere | **except where a link limits the lane** |
+|---|---|---|---|
+| a route that grows by 150 ms, as above: refused | 289 | 0 | 0 |
+| by 200 ms: refused; dropped | 3,309; 473 | 1,585; 399 | 1,841; 598 |
+| `overload-regions`: seeds of 120 with a needless refusal | 0 | 6 | |
+| that and `shrink`: seeds of 240 with a drop | 0 | 3 | |
+| the first 20 seeds of each, against the known rates | pass | **fail** | pass |
+
+We inferred that on a full link the held all get in as the brake lets go, and that the limit stops being cautious too soon. So links keep the old rule. The middle column is the commit "give each held payment a deadline of its own", and the next took it back for links.
+With the middle column, none of the scorecard's 103 rows was worse at 20 seeds, and 18 of 380 runs had a miss, against 20. `flood-uneven` had no needless refusal, against 3 of 20, and an eighth fewer refusals after a wait.

@@ -54,7 +54,7 @@ func TestALaneRefusesAtOnceOnlyWhileRefusalsAreCommon(t *testing.T) {
 		l.shortage.refuse(0, memory, memory)
 		now := time.Duration(0)
 		for ; now < 3*time.Second && l.shortage.mode(now) == refusing; now += time.Second / perSecond {
-			l.Decide(now, Request{LaneOpen: true, CheckWait: time.Second})
+			_, _ = l.Decide(now, Request{LaneOpen: true, CheckWait: time.Second})
 		}
 		if got := l.shortage.mode(now); got != want {
 			t.Errorf("with %d refusals a second its mode is %v at %v", perSecond, got, now)
