@@ -58,11 +58,11 @@ func (c *ColdStart) Forgets(a *Act) bool {
 	case *SetOperators:
 		return a.Version >= c.Appointments
 	case *ColdStart:
-		return c.First && *change != *c || change.Epoch > c.Epoch
+		return c.First && *change != *c || change.Epoch > c.Epoch || change.AtLeast > c.AtLeast
 	case *End, *Succeed:
 		return true
 	}
-	return false
+	return c.First
 }
 
 // Appointments returns how often a verifier has seen the operators replaced. executed is as for [Network.VerifyEnd].

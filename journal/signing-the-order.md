@@ -28,6 +28,14 @@ Disks, records and messages are the same, so a rule that reads only those obeys 
   A key without an anchor gets a hidden file as it is made, which lists its chains. A note that is written at the first vote would not do: rebuilding loses it, and its absence would then pass for "never".
 - **The operators can stand in for that memory,** because a successor cannot be given a new genesis.
 
+## What failed
+
+An independent test broke two parts of the first version.
+
+- **We believed any founder's file that could be written now.** One that had been read-only while the chain ran was still empty, and began a second chain. Now only the first founder's counts, and that validator neither starts nor votes while it could not note a vote there.
+  A run under an earlier release, or on a copy of the key in another folder, still leaves the file empty. Only to drop the file would cure that, and then every trial without anchors would need the operators.
+- **A key ignored the `--at-least` of its own earlier order,** which we had left out so that 0 would always do. And a first start passed a key that had signed lesser acts. It now checks both.
+
 ## Cost
 
 A cold start waits for over two thirds of the operators, and for them again if a validator restarts meanwhile. If a third of their keys are lost, there is none. A majority with anchors needs no order, and the documented first start is unchanged.
@@ -47,5 +55,5 @@ A change that an earlier release signed has left no note, until it is signed aga
 
 ## Tests
 
-`TestImagesOfAnEarlierEpochAreNotResumedByAWrongNumberOrAnOldOrder` and `TestOnlyAMemoryOlderThanTheChainBeginsItWithoutTheOperators` in `internal/node/validator`, `TestAKeySignsNoOrderToResumeFromBeforeWhatItHasSigned` in `internal/cli`, and `TestRunbook`.
+`TestImagesOfAnEarlierEpochAreNotResumedByAWrongNumberOrAnOldOrder` and `TestOnlyAMemoryOlderThanTheChainBeginsItWithoutTheOperators` in `internal/node/validator`, `TestNoBirthFileIsBelievedThatMayHaveMissedAVote` there, `TestAKeySignsNoOrderToResumeFromBeforeWhatItHasSigned` in `internal/cli`, and `TestRunbook`.
 `TestKnownIssueOperatorsCanResumeImagesOfThePresentEpoch` shows the first pair.

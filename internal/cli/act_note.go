@@ -39,6 +39,9 @@ func notesOf(keyName string, key chain.PublicKey, id chain.Hash) keyNotes {
 
 // add notes an act that a cold start could undo, and keeps the key from signing two successors.
 func (n keyNotes) add(act *chain.Act) error {
+	if _, appoints := act.Change.(*chain.SetCompliance); act.IsCompliance() && !appoints {
+		return nil
+	}
 	switch change := act.Change.(type) {
 	case *chain.Succeed:
 		note := change.Successor.String() + "\n"
@@ -50,9 +53,16 @@ func (n keyNotes) add(act *chain.Act) error {
 				"Start that one, and end it in turn. Only if it never ran, and every signed copy of its act is destroyed, delete that file", path)
 		}
 	case *chain.SetValidators, *chain.SetOperators, *chain.End, *chain.ColdStart:
+	case *chain.Issue, *chain.Redeem: // These are many, and no operator's.
+		return nil
 	default:
+		_ = n.addAct(act) // It only shows that the chain has run, and must not hold up a cap on a thief.
 		return nil
 	}
+	return n.addAct(act)
+}
+
+func (n keyNotes) addAct(act *chain.Act) error {
 	unsigned, digest := *act, act.Digest()
 	unsigned.Approvals = nil
 	note, _ := unsigned.MarshalJSON() // It holds only a name, a number and bytes.

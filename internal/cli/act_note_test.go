@@ -55,17 +55,19 @@ func TestAKeySignsNoOrderToResumeFromBeforeWhatItHasSigned(t *testing.T) {
 			order   chain.ColdStart
 			signs   bool
 		}{
-			"an earlier epoch":        {earlier: epoch2, order: chain.ColdStart{Epoch: 1}},
-			"the latest epoch":        {earlier: epoch2, order: chain.ColdStart{Epoch: 2}, signs: true},
-			"a first start":           {earlier: epoch2, order: chain.ColdStart{First: true}},
-			"former operators":        {earlier: &chain.SetOperators{Operators: network.Operators}},
-			"the present operators":   {earlier: &chain.SetOperators{Operators: network.Operators}, order: chain.ColdStart{Appointments: 1}, signs: true},
-			"an ended chain":          {earlier: new(chain.End)},
-			"a second first start":    {earlier: &chain.ColdStart{First: true, Roll: 1}, order: chain.ColdStart{First: true, Roll: 3}},
-			"the same first start":    {earlier: &chain.ColdStart{First: true, Roll: 1}, order: chain.ColdStart{First: true, Roll: 1}, signs: true},
-			"another cold start":      {earlier: &chain.ColdStart{Epoch: 1, Roll: 1}, order: chain.ColdStart{Epoch: 1, Roll: 3}, signs: true},
-			"before the last order":   {earlier: &chain.ColdStart{Epoch: 1}},
-			"a change of the reserve": {earlier: new(chain.SetReserve), signs: true},
+			"an earlier epoch":            {earlier: epoch2, order: chain.ColdStart{Epoch: 1}},
+			"the latest epoch":            {earlier: epoch2, order: chain.ColdStart{Epoch: 2}, signs: true},
+			"a first start":               {earlier: epoch2, order: chain.ColdStart{First: true}},
+			"former operators":            {earlier: &chain.SetOperators{Operators: network.Operators}},
+			"the present operators":       {earlier: &chain.SetOperators{Operators: network.Operators}, order: chain.ColdStart{Appointments: 1}, signs: true},
+			"an ended chain":              {earlier: new(chain.End)},
+			"a second first start":        {earlier: &chain.ColdStart{First: true, Roll: 1}, order: chain.ColdStart{First: true, Roll: 3}},
+			"the same first start":        {earlier: &chain.ColdStart{First: true, Roll: 1}, order: chain.ColdStart{First: true, Roll: 1}, signs: true},
+			"another cold start":          {earlier: &chain.ColdStart{Epoch: 1, Roll: 1}, order: chain.ColdStart{Epoch: 1, Roll: 3}, signs: true},
+			"before the last order":       {earlier: &chain.ColdStart{Epoch: 1}},
+			"below the last order":        {earlier: &chain.ColdStart{AtLeast: 34}, order: chain.ColdStart{AtLeast: 14}},
+			"a first start after any act": {earlier: new(chain.SetReserve), order: chain.ColdStart{First: true}},
+			"a change of the reserve":     {earlier: new(chain.SetReserve), signs: true},
 		} {
 			key := filepath.Join(t.TempDir(), "key")
 			succeed(t, keyfile.Save(key, w.OperatorKeys[0]))

@@ -119,7 +119,9 @@ func (n *node) writeAnchor(ctx context.Context, write func() error) error {
 func (n *node) noteSync(ctx context.Context, ticket chainlog.Ticket) error {
 	view, synced := *n.currentView(), chainlog.SyncMarker{Boot: n.marker.boot, Ticket: ticket}
 	if !view.DiskLost {
-		n.noteBegun(ctx)
+		if err := n.noteBegun(ctx); err != nil {
+			return err
+		}
 	}
 	if err := n.updateAnchor(ctx, func(s *signstate.State) { s.Advance(synced, view.Progress); synced = s.ForHost(synced) }); err != nil {
 		return err

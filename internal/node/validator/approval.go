@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"kestrel/chain"
+	"kestrel/internal/node/daemon"
 	"kestrel/internal/protocol/recovery"
 	"kestrel/internal/protocol/signstate"
 	"kestrel/internal/state/actfile"
@@ -37,7 +38,7 @@ func (n *node) neverBegun() bool {
 	case network.Parent != nil && n.votedOn(network.Parent.Chain):
 		return true
 	}
-	return n.KeyFile != "" && n.birth().NewTo(network.ID)
+	return n.keepsBirth() && n.birth().NewTo(network.ID)
 }
 
 // votedOn reports whether the memory that would hold our locks has been in use on another chain.
@@ -48,15 +49,34 @@ func (n *node) votedOn(id chain.Hash) bool {
 	return openProgress(n.RecordPrefix, id, n.Log).read().Locked > 0
 }
 
-func (n *node) birth() keyfile.Birth { return keyfile.BirthOf(n.KeyFile, n.Key.Public()) }
+func (c *Config) birth() keyfile.Birth { return keyfile.BirthOf(c.KeyFile, c.Key.Public()) }
 
-// noteBegun is called before the first sync that may allow a vote.
-func (n *node) noteBegun(ctx context.Context) {
-	n.begun.Do(func() {
-		if n.KeyFile != "" { // A file that cannot be written is not believed either.
-			_ = unlessHung(ctx, func() error { return n.birth().Note(n.Genesis.Network.ID) })
+// keepsBirth reports whether the key's birth file counts, and must therefore learn of its votes. Only the first founder's does, so that the others' may be read-only.
+func (c *Config) keepsBirth() bool {
+	network := c.Genesis.Network
+	tooLate := network.BeginBy != 0 && c.MayBegin != nil && c.MayBegin() != nil
+	return c.KeyFile != "" && network.Key(0) == c.Key.Public() && !tooLate
+}
+
+// checkBirth refuses a start that could not go on to vote.
+func (c *Config) checkBirth() error {
+	if c.keepsBirth() {
+		if err := c.birth().Check(c.Genesis.Network.ID); err != nil {
+			return fmt.Errorf("%w: %w. That file would let this chain be begun a second time, so delete it, or let this validator write it", daemon.ErrSettings, err)
 		}
-	})
+	}
+	return nil
+}
+
+// noteBegun is called with each sync that may allow a vote, by one goroutine at a time.
+func (n *node) noteBegun(ctx context.Context) error {
+	if !n.begun && n.keepsBirth() {
+		if err := unlessHung(ctx, func() error { return n.birth().Note(n.Genesis.Network.ID) }); err != nil {
+			return fmt.Errorf("stopping, because the key's first vote on this chain cannot be noted: %w", err)
+		}
+	}
+	n.begun = true
+	return nil
 }
 
 // approve returns the act that an order needs now, and why the signed one, which may be nil, does not stand for that. It runs on the loop.
@@ -69,7 +89,7 @@ func (n *node) approve(order recovery.Order, signed *chain.Act, neverBegun bool)
 	}
 	draft := &chain.Act{Chain: network.ID, Change: &terms}
 	const rebuilt = "this validator cannot show that it has never begun this chain, since its anchor was not made with its key, or that key has been copied or used. " +
-		"If the chain has ever run, see 'Most disks are lost' in docs/recovery.md. Otherwise try at another validator, or"
+		"If the chain has ever run, see 'Most disks are lost' in docs/recovery.md. Otherwise try at the first validator of the genesis, or"
 	switch governed := len(network.Operators) > 0; {
 	case order.First && neverBegun:
 		return nil, nil

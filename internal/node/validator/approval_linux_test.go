@@ -13,6 +13,7 @@ import (
 	"kestrel/chain"
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/node/anchor"
+	"kestrel/internal/node/daemon"
 	"kestrel/internal/protocol/recovery"
 	"kestrel/internal/state/keyfile"
 )
@@ -117,4 +118,27 @@ func TestOnlyAMemoryOlderThanTheChainBeginsItWithoutTheOperators(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestNoBirthFileIsBelievedThatMayHaveMissedAVote(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		memory, folders := memnet.New(), []string{t.TempDir(), t.TempDir()}
+		n := launchNetwork(t, chain.LatestProtocol, memory, memory.Addresses(len(folders)), t.TempDir(), func(v int, config *Config) {
+			config.KeyFile = filepath.Join(folders[v], "key")
+			_ = keyfile.BirthOf(config.KeyFile, config.Key.Public()).Create() // It exists from the second start on.
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		defer cancel()
+		if _, err := Resume(ctx, n.members[1].dir, recovery.Order{First: true}, nil); !strings.Contains(fmt.Sprint(err), "try at the first validator") {
+			t.Errorf("at the second founder, the order gives %v", err)
+		}
+		n.stopAll()
+		for v, folder := range folders { // Not even root can write to a folder.
+			file := must(filepath.Glob(filepath.Join(folder, ".*.birth")))[0]
+			n.check(errors.Join(os.Remove(file), os.Mkdir(file, 0o700)))
+			if err := n.refusal(v, func(*Config) {}); errors.Is(err, daemon.ErrSettings) != (v == 0) {
+				t.Errorf("with a file that it cannot write, founder %d gives %v", v, err)
+			}
+		}
+	})
 }

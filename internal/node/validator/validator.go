@@ -10,7 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -123,7 +122,7 @@ type node struct {
 	progress *progressFile
 	recalled recollection
 	marker   markerKeeper
-	begun    sync.Once
+	begun    bool
 
 	answers     answers
 	bodies      *bodies
@@ -152,6 +151,9 @@ func Run(ctx context.Context, config Config) error {
 		if err := relay.CheckURL(url); err != nil {
 			return fmt.Errorf("%w: %w", daemon.ErrSettings, err)
 		}
+	}
+	if err := config.checkBirth(); err != nil {
+		return err
 	}
 	anchored, err := config.openAnchor(ctx)
 	if err != nil {

@@ -35,13 +35,28 @@ func (b Birth) NewTo(id chain.Hash) bool {
 	return !listed
 }
 
-// Note durably says that the key may vote on a chain from now on. If it fails, the file must not be relied on.
+// Check fails if the file exists, and a vote on a chain could not be noted in it.
+func (b Birth) Check(id chain.Hash) error {
+	file, _, err := b.open(id)
+	if err != nil {
+		return b.unlessNeedless(err, id)
+	}
+	return file.Close()
+}
+
+// unlessNeedless drops a failure to write if there is no file, or it lists the chain already.
+func (b Birth) unlessNeedless(failure error, id chain.Hash) error {
+	if text, err := os.ReadFile(b.path); errors.Is(err, fs.ErrNotExist) || strings.Contains(string(text), id.String()) {
+		return nil
+	}
+	return failure
+}
+
+// Note durably says that the key may vote on a chain from now on. If it fails, the key must not vote.
 func (b Birth) Note(id chain.Hash) error {
 	file, listed, err := b.open(id)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
+	if err != nil {
+		return b.unlessNeedless(err, id)
 	}
 	defer file.Close()
 	if !listed {
