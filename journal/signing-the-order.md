@@ -30,11 +30,12 @@ Disks, records and messages are the same, so a rule that reads only those obeys 
 
 ## What failed
 
-An independent test broke two parts of the first version.
+An independent test broke three parts of the first version.
 
 - **We believed any founder's file that could be written now.** One that had been read-only while the chain ran was still empty, and began a second chain. Now only the first founder's counts, and that validator neither starts nor votes while it could not note a vote there.
   A run under an earlier release, or on a copy of the key in another folder, still leaves the file empty. Only to drop the file would cure that, and then every trial without anchors would need the operators.
 - **A key ignored the `--at-least` of its own earlier order,** which we had left out so that 0 would always do. And a first start passed a key that had signed lesser acts. It now checks both.
+- **Notes lay beside a symbolic link to the key,** which forgot them under its own name. Links are now followed, for the birth file too.
 
 ## Cost
 

@@ -11,13 +11,15 @@ import (
 
 	"kestrel/chain"
 	"kestrel/internal/state/fsync"
+	"kestrel/internal/state/keyfile"
 )
 
 // keyNotes are what an operator's key remembers of one chain. Any two quorums of operators share a key, so what one key refuses cannot be approved.
 // The notes lie beside the key's file, or else in the user's folder of settings.
 type keyNotes struct {
-	folders []string
-	prefix  string
+	// folders are where a note may be written, the best first. named is that of the key's name, which may be a link. Earlier builds wrote there.
+	folders, named []string
+	prefix         string
 	// noSettings says why there is no folder of settings.
 	noSettings error
 }
@@ -28,7 +30,7 @@ const actNote = ".signed"
 func notesOf(keyName string, key chain.PublicKey, id chain.Hash) keyNotes {
 	notes := keyNotes{prefix: fmt.Sprintf("%x.%x", key[:8], id[:8])}
 	if _, err := os.Stat(keyName); err == nil {
-		notes.folders = append(notes.folders, filepath.Dir(keyName))
+		notes.folders, notes.named = []string{keyfile.Folder(keyName)}, []string{filepath.Dir(keyName)}
 	}
 	var settings string
 	if settings, notes.noSettings = os.UserConfigDir(); notes.noSettings == nil {
@@ -78,7 +80,7 @@ func (n keyNotes) addAct(act *chain.Act) error {
 
 // keep saves a note unless there is one of its name, and returns the one that counts.
 func (n keyNotes) keep(name, note string) (path, saved string, err error) {
-	for _, folder := range n.folders {
+	for _, folder := range slices.Concat(n.folders, n.named) {
 		path = filepath.Join(folder, name)
 		if text, err := os.ReadFile(path); !errors.Is(err, fs.ErrNotExist) {
 			return path, string(text), err

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"io"
 	"os"
 	"path/filepath"
@@ -69,11 +70,12 @@ func TestAKeySignsNoOrderToResumeFromBeforeWhatItHasSigned(t *testing.T) {
 			"a first start after any act": {earlier: new(chain.SetReserve), order: chain.ColdStart{First: true}},
 			"a change of the reserve":     {earlier: new(chain.SetReserve), signs: true},
 		} {
-			key := filepath.Join(t.TempDir(), "key")
-			succeed(t, keyfile.Save(key, w.OperatorKeys[0]))
+			key, link := filepath.Join(t.TempDir(), "key"), filepath.Join(t.TempDir(), "link")
+			succeed(t, errors.Join(keyfile.Save(key, w.OperatorKeys[0]), os.Symlink(key, link)))
 			sign := func(act *chain.Act, flags ...string) bool {
 				path := filepath.Join(t.TempDir(), "act")
 				succeed(t, (&actfile.File{Network: network, Act: act}).Create(path))
+				key, link = link, key // It has one memory under both names.
 				err := run(w.context(), append([]string{"act", "sign", path, "--key", key, "--yes"}, flags...), io.Discard)
 				file, unread := actfile.Load(path)
 				if succeed(t, unread); (err == nil) != (len(file.Act.Approvals) == 1) {

@@ -19,7 +19,7 @@ type Birth struct{ path string }
 
 // BirthOf returns that of the key at a path, whether or not it exists. It goes by the key, whose file may be renamed.
 func BirthOf(path string, key chain.PublicKey) Birth {
-	return Birth{filepath.Join(filepath.Dir(path), fmt.Sprintf(".%x.birth", key[:8]))}
+	return Birth{filepath.Join(Folder(path), fmt.Sprintf(".%x.birth", key[:8]))}
 }
 
 // Create says that the key has just been made.

@@ -90,3 +90,11 @@ func Retire(path string) error {
 	}
 	return fsync.Folder(filepath.Dir(path))
 }
+
+// Folder returns the folder in which a key's file really lies, so that what is kept beside it is found by each of its names.
+func Folder(path string) string {
+	if target, err := filepath.EvalSymlinks(path); err == nil {
+		path = target
+	}
+	return filepath.Dir(path)
+}
