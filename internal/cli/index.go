@@ -5,25 +5,20 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"io/fs"
 	"log/slog"
 	"net/netip"
 	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/client"
-	"kestrel/internal/access"
 	"kestrel/internal/index"
 	"kestrel/internal/index/database"
 	"kestrel/internal/index/webhook"
-	"kestrel/internal/state/keyfile"
-	"kestrel/internal/textfile"
 	"kestrel/internal/version"
 	"kestrel/web"
 )
@@ -81,7 +76,7 @@ func (c *indexCommand) Run(ctx context.Context) error {
 		return wrongSettings(err)
 	}
 	nodes.TLS = trust
-	token, err := loadToken(c.TokenFile)
+	token, err := followToken(ctx, c.TokenFile)
 	if err != nil {
 		return wrongSettings(fmt.Errorf("--token-file: %w", err))
 	}
@@ -157,21 +152,6 @@ func (c *indexCommand) conflictFile() string {
 		}
 	}
 	return usual
-}
-
-// loadToken reads the token, after making one if there is none.
-func loadToken(path string) (string, error) {
-	text, err := textfile.Read(path)
-	token := strings.TrimSpace(string(text))
-	// An empty file is what a kill during the first start leaves.
-	if errors.Is(err, fs.ErrNotExist) || err == nil && token == "" {
-		token, _ = access.NewToken()
-		err = os.WriteFile(path, []byte(token+"\n"), 0o600)
-	}
-	if err != nil {
-		return "", err
-	}
-	return token, keyfile.CheckPrivate(path)
 }
 
 // A share is written I/N.

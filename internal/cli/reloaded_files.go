@@ -27,7 +27,7 @@ func (r *reloadedFiles) opened(err error, refused func() bool) error {
 	if err != nil && r.settingUp {
 		return err
 	} else if err != nil {
-		r.log.Error("a file is refused, and lets nobody in until it is mended", "error", err)
+		r.log.Error("a file is refused, and counts as empty until it is mended", "error", err)
 	}
 	r.refused = append(r.refused, refused)
 	return nil

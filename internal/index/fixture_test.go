@@ -180,7 +180,7 @@ func (f *fixture) start(changes ...func(*index.Config)) *service {
 	listener := f.listen()
 	config := index.Config{
 		Nodes: client.Config{URLs: []string{f.node.URL}}, Database: database.Config{Source: f.source, SegmentRows: 20},
-		ConflictFile: f.conflictFile, Listener: listener, Token: token, Log: slog.New(slog.NewTextHandler(f.t.Output(), nil)),
+		ConflictFile: f.conflictFile, Listener: listener, Token: func() string { return token }, Log: slog.New(slog.NewTextHandler(f.t.Output(), nil)),
 		Guard: webhook.Guard{Allowed: []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")}}, Backoff: slices.Repeat([]time.Duration{20 * time.Millisecond}, 100_000),
 	}
 	if f.memory != nil {

@@ -52,8 +52,8 @@ type Config struct {
 	LaggingAfter time.Duration
 
 	Listener net.Listener
-	// Token is the operator's: its bearer may read every account, and manage every webhook.
-	Token string
+	// Token returns the operator's: its bearer may read every account, and manage every webhook.
+	Token func() string
 	// Access, unless it is nil, lists the other tokens and their accounts. Queries then need a token too.
 	Access *access.List
 	// Groups, unless it is nil, names sets of accounts that share a token, totals and statements.

@@ -17,6 +17,6 @@ The SDK also took a look-up of 5 s for the node's round trip, and so did not hed
 
 **Not chosen.** Using an old answer while a slow look-up runs would make a reconnection free, but could send a webhook to an address that its shop gave up days ago.
 
-**Cost.** While the first name server is silent, a new connection takes the system's timeout, and not 250 ms. `options timeout:1` in `resolv.conf` shortens that.
+**Cost.** While the first name server is silent, a new connection takes the system's timeout, and not 250 ms. A sliced node's first sale waits as long, since that opens its connection for calls. `options timeout:1` in `resolv.conf` shortens that.
 
 **Tests.** `lookup_test.go` in internal/dial, and the SDK's `lookup.test.ts`.

@@ -136,7 +136,7 @@ func (c *Config) findGroup(ctx context.Context, name string) (*access.Group, err
 // admit returns the grant of a request to a route, or why it is refused.
 func (c *Config) admit(r *http.Request, who audience) (grant, error) {
 	token := access.Token(r)
-	if token != "" && subtle.ConstantTimeCompare([]byte(token), []byte(c.Token)) == 1 {
+	if token != "" && c.Token != nil && subtle.ConstantTimeCompare([]byte(token), []byte(c.Token())) == 1 {
 		return grant{all: true, caller: "the operator"}, nil
 	}
 	if c.Access == nil && who&(public|anyone) != 0 {

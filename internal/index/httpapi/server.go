@@ -80,8 +80,8 @@ type Config struct {
 	Follower  Follower
 	Webhooks  *webhook.Dispatcher
 	Watchdog  *wait.Watchdog
-	// Token is the operator's, for all accounts. Access, unless it is nil, lists the other holders, and keeps everybody else out.
-	Token    string
+	// Token returns the operator's, for all accounts. Access, unless it is nil, lists the other holders, and keeps everybody else out.
+	Token    func() string
 	Access   *access.List
 	Groups   *access.Groups
 	Explorer fs.FS
