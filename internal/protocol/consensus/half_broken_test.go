@@ -152,6 +152,64 @@ func TestVerdictsComeInTimeOnSlowDisks(t *testing.T) {
 	}
 }
 
+func TestVerdictsComeInTimeWhileAValidatorRejoinsOnSlowDisks(t *testing.T) {
+	t.Parallel()
+	for syncTime := 300 * time.Millisecond; syncTime <= 400*time.Millisecond; syncTime += 50 * time.Millisecond {
+		for _, phase := range []time.Duration{0, 250 * time.Millisecond} {
+			c := slowDisks(t, syncTime)
+			c.run(phase)
+			n := c.nodes[c.nodes[0].head().Proposer()]
+			restarted := c.restart(c.others(n)[0])
+			restarted.syncTime = syncTime
+			slowest := c.slowestVerdict(n)
+			c.expect(slowest <= 3*chain.SlotDuration, "with syncs of %v a verdict took %v", syncTime, slowest)
+			c.expect(restarted.View().Voting, "with syncs of %v it has not rejoined", syncTime)
+		}
+	}
+}
+
+func TestAValidatorRejoinsOnDisksThatMakeEveryBlockOverdue(t *testing.T) {
+	t.Parallel()
+	const syncTime = 700 * time.Millisecond
+	c := slowDisks(t, syncTime)
+	restarted := c.restart(c.others(c.nodes[c.nodes[0].head().Proposer()])[0])
+	restarted.syncTime = syncTime
+	c.within(30*time.Second, "it votes", func() bool {
+		if c.now%chain.PartialInterval == 0 {
+			for _, n := range c.others(restarted) {
+				if n.Now < n.acceptUntil() {
+					c.pay(n)
+				}
+			}
+		}
+		return restarted.View().Voting
+	})
+}
+
+// slowestVerdict pays through a lane for ten seconds, whenever that is open.
+func (c *cluster) slowestVerdict(n *node) (slowest time.Duration) {
+	type send struct {
+		lastSlot chain.Slot
+		at       time.Duration
+	}
+	open := map[chain.ID]send{}
+	for range 200 {
+		if c.run(50 * time.Millisecond); n.Now < n.acceptUntil() {
+			id, acceptance := c.pay(n)
+			open[id] = send{acceptance.LastSlot, c.now}
+		}
+		for id, s := range open {
+			payment, err := n.Replica.Payments.Payment(id, s.lastSlot, false)
+			if c.check(err); payment.State == api.StateFinal || payment.State == api.StateDropped {
+				delete(open, id)
+			} else {
+				slowest = max(slowest, c.now-s.at)
+			}
+		}
+	}
+	return slowest
+}
+
 func TestAProposerThatStaysMakesWayForARejoinAndOnceTheDisksAreQuick(t *testing.T) {
 	t.Parallel()
 	c := slowDisks(t, 250*time.Millisecond)

@@ -53,6 +53,8 @@ type Election struct {
 	// slow holds still while nobody leads. All must rank the candidates alike, or two would split the vote.
 	slow bool
 	rest rest
+	// stays is what ShouldStay last said. A proposer that changed its mind afterwards would have to lock its block, and only then campaign.
+	stays bool
 	// passOverUntil is when to name each validator again, after a failover that we saw it cause. It may not know of that itself.
 	passOverUntil [chain.MaxValidators]time.Duration
 	// Leaving says that the validator is about to stop, and wants no more turns.
@@ -184,7 +186,7 @@ func (e *Election) Successors(ending *chain.SetValidators, newsIsOld bool) iter.
 			case v == e.Self || !e.Network.Has(v) || (e.Now < e.passOverUntil[v]) != (step > size):
 			case ending != nil && ending.Touches(v, chain.RemoveValidator, chain.RekeyValidator):
 			case e.detector.Gone(v, e.Now) || !p.Fit:
-			case !newsIsOld && (!e.detector.Peers[v].Live || e.suspects(v) || p.Last.Index+maxSuccessorLag < e.log.Raft.Last().Index):
+			case !newsIsOld && (!e.detector.Peers[v].Live || e.suspects(v) || p.Last.Index+e.successorLag() < e.log.Raft.Last().Index):
 			case !yield(v):
 				return
 			}
@@ -192,16 +194,28 @@ func (e *Election) Successors(ending *chain.SetValidators, newsIsOld bool) iter.
 	}
 }
 
+// successorLag returns how many entries a successor may seem to lack. A status tells only of those that were synced when it left.
+func (e *Election) successorLag() uint64 {
+	if e.detector.HandoversAreSlow() {
+		return maxSuccessorLag + env.MaxUnlocked
+	}
+	return maxSuccessorLag
+}
+
 // ShouldStay reports whether a proposer had better name itself as its successor, and keep its term. On slow disks or long routes
 // a handover takes so long that verdicts would be late. But a validator that has started rejoins only as rounds pass.
-func (e *Election) ShouldStay() bool {
+// So it gets its handovers, though not two in a row: late says that the block closes as soon as the term has begun. Ask once for each partial block.
+func (e *Election) ShouldStay(late bool) bool {
+	e.stays = e.mayStay()
+	for _, p := range e.peers.living() {
+		e.stays = e.stays && (late || p.Trust == chainlog.DiskRejoined && !p.PeerRejoins)
+	}
+	return e.stays
+}
+
+func (e *Election) mayStay() bool {
 	if !e.detector.HandoversAreSlow() {
 		return false
-	}
-	for _, p := range e.peers.living() {
-		if p.Trust != chainlog.DiskRejoined || p.PeerRejoins {
-			return false
-		}
 	}
 	own := e.State()
 	return own.CanVote() && !own.Choked && !e.Leaving && !e.detector.Limps
@@ -209,7 +223,7 @@ func (e *Election) ShouldStay() bool {
 
 // KeepsTerm reports whether we have done so, and the next block is ours without an election.
 func (e *Election) KeepsTerm() bool {
-	return e.log.Head().Next == e.Self && e.log.Leads() && e.ShouldStay()
+	return e.log.Head().Next == e.Self && e.log.Leads() && e.stays && e.mayStay()
 }
 
 // owesEntries reports whether we lead, and have yet to lock the end of our log. Our voters may then lack entries, and as a candidate
