@@ -3,6 +3,7 @@ package tree
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 )
 
@@ -113,6 +114,14 @@ func (n *Node) sharesCrossing(now time.Duration) bool {
 	}
 	best := n.bestOffer(now, Urgent, n.deficit() > 0)
 	return best == nil || best.toll() > 0
+}
+
+// askedOnlyWayOut reports whether we have asked a far neighbour, and nobody else could give us more. A link that has just filled holds its answer up.
+// To drop it for that would leave the region without a stream until it has rested, while the shops and wallets take the link.
+func (n *Node) askedOnlyWayOut(now time.Duration) bool {
+	return n.asked.toll() > 0 && !slices.ContainsFunc(n.neighbours, func(other *neighbour) bool {
+		return other != n.asked && !n.Follows(other.link) && other.ahead() && other.wouldTake(now, n.id, Urgent)
+	})
 }
 
 // leadsTheWay reports whether we are behind, and the neighbour is a near node that is fed from afar and is further on.

@@ -38,8 +38,10 @@ type laggard struct {
 	// nearCost is that of the near one's own path.
 	nearCost time.Duration
 	links    map[string]tree.Link
-	// asked lists whom it has asked for the stream.
-	asked []string
+	// asked lists whom it has asked for the stream, and closed whose links it has given up.
+	asked, closed []string
+	// The latest whom it has asked answers at answerAt, which is answerTakes later.
+	answerAt, answerTakes time.Duration
 }
 
 // run lets time pass in steps of 100 ms. In every so many of them, the upstream brings a partial block.
@@ -61,10 +63,14 @@ func (l *laggard) run(steps, every int) {
 				l.links[action.URL] = action.Link
 				l.Connected(action.Link)
 			case tree.Follow:
-				l.asked = append(l.asked, action.URL)
-				l.Answered(l.now, action.Link, true)
+				l.asked, l.answerAt = append(l.asked, action.URL), l.now+l.answerTakes
+			case tree.Close:
+				l.closed = append(l.closed, action.URL)
 			default:
 			}
+		}
+		if l.now == l.answerAt {
+			l.Answered(l.now, l.links[l.asked[len(l.asked)-1]], true)
 		}
 	}
 }
@@ -140,6 +146,20 @@ func TestAStreamOverAThinLinkIsKeptWhileItGains(t *testing.T) {
 		}
 		if (follows > 2) != moves {
 			t.Errorf("with a partial block every %v, it asked for %d streams", every, follows)
+		}
+	}
+}
+
+func TestANodeWaitsForTheAnswerOfItsOnlyWayOutOfTheRegion(t *testing.T) {
+	for _, answerTakes := range []time.Duration{time.Second, time.Minute} {
+		l := newLaggard(10*ms, "near")
+		l.nearHead = 101
+		l.run(3, 1)
+		l.Referred(l.now, []string{"far"})
+		l.answerTakes = answerTakes // The link has filled, so the near validator stands still.
+		l.run(40, 1000)
+		if follows := l.Follows(l.links["far"]); follows != (answerTakes == time.Second) || follows == slices.Contains(l.closed, "far") {
+			t.Errorf("with an answer after %v it has asked %v, and closed %v", answerTakes, l.asked, l.closed)
 		}
 	}
 }

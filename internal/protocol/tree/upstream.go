@@ -76,7 +76,7 @@ type watch struct {
 
 func (n *Node) chooseUpstream(now time.Duration) {
 	if n.asked != nil {
-		if now-n.watch.asked <= answerTimeout+2*n.watch.roundTrip {
+		if waited := now - n.watch.asked; waited <= answerTimeout+2*n.watch.roundTrip || waited <= crossingPatience && n.askedOnlyWayOut(now) {
 			return
 		}
 		n.drop(now, n.asked, faultRest, "it did not answer")
