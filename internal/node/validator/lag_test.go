@@ -26,6 +26,7 @@ func TestALaneThatLagsHoldsWhatItsOldStateWouldDeny(t *testing.T) {
 		defer c.Close()
 		must(c.SetGuardian(t.Context(), others.AccountKeys[0], others.Address(1), time.Hour, chain.Final))
 		must(c.StopAccount(t.Context(), guardian, others.Address(0), chain.Final))
+		time.Sleep(chain.SlotDuration) // This validator need not have been among those that locked the stop.
 		join := func() *api.Error {
 			terms, answer := others.purchase(), make(chan *api.Error, 1)
 			terms.Payee, terms.Amount, terms.Reference = terms.Payer, 0, ""
