@@ -18,5 +18,6 @@
 | that, and on congested links lanes close 300 ms after the last lock, in place of 900 | 737 | 1,344 | 54,040 |
 
 Every seed still had a miss, so none was kept. Twice the refusals spared few verdicts, which suggests that those payments were accepted before any sign could show.
+One [deadline for all of a proposer's waits](../lag-holds-a-payment.md#one-deadline) changed nothing either. The queues stay full for seconds after the lanes have closed, so no majority can lock.
 
 **Test.** `TestKnownIssueUplinksThatAllFillMakeVerdictsLate` in internal/lab/sim is expected to fail.
