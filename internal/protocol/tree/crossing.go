@@ -118,7 +118,7 @@ func (n *Node) sharesCrossing(now time.Duration) bool {
 
 // askedOnlyWayOut reports whether we have asked a far neighbour, and nobody else could give us more. A link that has just filled holds its answer up.
 // To drop it for that would leave the region without a stream until it has rested, while the shops and wallets take the link.
-func (n *Node) askedOnlyWayOut(now time.Duration) bool {
+func askedOnlyWayOut(n *Node, now time.Duration) bool {
 	return n.asked.toll() > 0 && !slices.ContainsFunc(n.neighbours, func(other *neighbour) bool {
 		return other != n.asked && !n.Follows(other.link) && other.ahead() && other.wouldTake(now, n.id, Urgent)
 	})

@@ -76,7 +76,7 @@ type watch struct {
 
 func (n *Node) chooseUpstream(now time.Duration) {
 	if n.asked != nil {
-		if waited := now - n.watch.asked; waited <= answerTimeout+2*n.watch.roundTrip || waited <= crossingPatience && n.askedOnlyWayOut(now) {
+		if waited := now - n.watch.asked; waited <= answerTimeout+2*n.watch.roundTrip || waited <= crossingPatience && askedOnlyWayOut(n, now) {
 			return
 		}
 		n.drop(now, n.asked, faultRest, "it did not answer")
