@@ -31,7 +31,15 @@ func (f *follower) noteConflict(ctx context.Context, known *chain.Network, event
 	})
 }
 
-// watchConflicts finds one in a node's halt on a fork, or in the proof of a forced restart that the rows are from before, until the context ends.
+// noteSeal takes why a final block of the stream has no seal, or nil. A seal of another block in its place proves a fork, until one of the stream's is sealed.
+func (f *follower) noteSeal(err error) {
+	f.failures.report("verify the latest seal", err, f.config.Log)
+	if err == nil || errors.Is(err, client.ErrOutsealed) {
+		f.freshness.noteFork(bySeal, err != nil)
+	}
+}
+
+// watchConflicts finds one in word of a fork, or in the proof of a forced restart that the rows are from before, until the context ends.
 // The restarted chain may be too short to contradict them, or its nodes may lack the hashes.
 func (f *follower) watchConflicts(ctx context.Context, nodes *client.Client) {
 	for wait.For(ctx, pollInterval) {

@@ -107,6 +107,29 @@ func TestAnIndexAnswersNothingAboutMoneyWhileOneOfItsNodesHasHaltedOnAFork(t *te
 	})
 }
 
+func TestAnIndexAnswersNothingAboutMoneyOnceAForksOtherSideIsSealed(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := newFixture(t, "sqlite", memnet.New())
+		f.inLatestProtocol()
+		f.node.Finalize()
+		theirs, paid := f.otherSide(), f.Purchase(0, 1, 100)
+		f.node.Finalize(paid)
+		s := f.start(following(f.node, theirs)).catchUp()
+		var sealed chain.Header
+		for range 40 {
+			sealed = theirs.Finalize().Header
+		}
+		must(0, theirs.Seals().Keep(theirs.Attest(chain.Attestation{Stage: chain.StageSeal, Header: sealed}, theirs.Network().Supermajority())))
+		f.node.Finalize()
+		time.Sleep(15 * time.Second)
+		for range 20 { // Its own side runs on.
+			f.node.Finalize()
+			time.Sleep(chain.PartialInterval / 3)
+			s.expectConflict(paid)
+		}
+	})
+}
+
 // The restarted chain could take hours to grow as long as the one that it undid.
 func TestAnIndexLearnsAtOnceThatARestartUndidItsChain(t *testing.T) {
 	onSQLite(t, func(t *testing.T, f *fixture) {

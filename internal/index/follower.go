@@ -49,8 +49,9 @@ type follower struct {
 	// nodes is nil until one of them has answered.
 	nodes atomic.Pointer[client.Client]
 	// held has the conflict. Whoever changes or saves that takes it out meanwhile.
-	held chan heldConflict
-	note *conflictNote
+	held   chan heldConflict
+	note   *conflictNote
+	recall *refundRecall
 	// holds is the database's chain, and hasAdopted says that it was a successor at the start. Both belong to the goroutine that runs.
 	holds      chain.Hash
 	hasAdopted bool
@@ -138,6 +139,7 @@ func (f *follower) run(ctx context.Context) error {
 		watchers.Go(func() { f.freshness.watch(ctx, nodes, node, redact.URL(url)) })
 	}
 	watchers.Go(func() { f.watchConflicts(ctx, nodes) })
+	watchers.Go(func() { f.recallRefunds(ctx, nodes) })
 	return f.persist(ctx, func(ctx context.Context) error {
 		for {
 			if err := f.follow(ctx, nodes); !errors.Is(err, errOldSubscription) {
@@ -232,7 +234,7 @@ func (f *follower) follow(ctx context.Context, nodes *client.Client) error {
 	group.Go(func() error { return f.write(ctx, writer, events) })
 	seals := make(sealWatch, 1)
 	group.Go(func() error {
-		return seals.run(ctx, nodes, f.db.UnsealedUpTo, events, func(err error) { f.failures.report("verify the latest seal", err, f.config.Log) })
+		return seals.run(ctx, nodes, f.db.UnsealedUpTo, events, f.noteSeal)
 	})
 	group.Go(func() error {
 		known := nodes.Network() // before the event was judged

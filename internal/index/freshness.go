@@ -220,6 +220,9 @@ func (f *freshness) confirm(network *chain.Network, silences uint64) {
 	})
 }
 
+// bySeal stands in forked for a seal of the other side.
+const bySeal = -1
+
 func (f *freshness) noteFork(node int, halted bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -232,7 +235,7 @@ func (f *freshness) noteFork(node int, halted bool) {
 	}
 }
 
-// hearsOfFork reports whether any node has halted on a fork. Nobody knows yet which side will be kept.
+// hearsOfFork reports whether any node has halted on a fork, or its other side is sealed.
 func (f *freshness) hearsOfFork() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()

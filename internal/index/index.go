@@ -108,11 +108,12 @@ func Run(ctx context.Context, config Config) error {
 	metrics := newMetrics(fresh)
 	metrics.MustRegister(config.Collectors...)
 	watchdog := new(wait.Watchdog)
-	follow := &follower{config: config, watchdog: watchdog, db: db, scope: scope, freshness: fresh, note: &conflictNote{path: config.ConflictFile, log: config.Log}}
+	follow := &follower{config: config, watchdog: watchdog, db: db, scope: scope, freshness: fresh, recall: newRefundRecall(), note: &conflictNote{path: config.ConflictFile, log: config.Log}}
 	defer follow.note.flush()
 	webhooks := webhook.NewDispatcher(webhook.Config{
 		DB: db, Access: config.Access, Groups: config.Groups, Guard: config.Guard, Dialer: config.WebhookDialer, Backoff: config.Backoff, Log: config.Log, Metrics: metrics, Watchdog: watchdog,
 		Current:     func() bool { return !fresh.Health().At(chain.Provisional).Stale },
+		Stale:       func() bool { return fresh.Health().Stale },
 		Unconfirmed: follow.holdsWebhooks, Held: func() bool { return follow.holdsWebhooks() && !fresh.vouchesForSeals() },
 	})
 	follow.webhooks = webhooks

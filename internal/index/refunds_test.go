@@ -244,7 +244,7 @@ func TestASettlementSaysSoIfItCannotTellWhetherARefundWasOfAFee(t *testing.T) {
 	})
 }
 
-func TestKnownIssueAnIndexThatSkippedThePastCannotRefundSalesBeforeAnothersRefund(t *testing.T) {
+func TestAnIndexThatSkippedThePastRefundsSalesBeforeAnothersRefund(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		f := newFixture(t, "sqlite", memnet.New())
 		f.inLatestProtocol()
@@ -267,8 +267,45 @@ func TestKnownIssueAnIndexThatSkippedThePastCannotRefundSalesBeforeAnothersRefun
 		c.index = whole
 		c.gives(1)(c.refund(c.AccountKeys[1], second, 0, ""))
 		c.index = late
-		_, err := c.refund(c.AccountKeys[1], first, 0, "")
-		knownissue.Expect(t, "it lacks the earlier refunds of the sale's tree", reasonOf(err) == api.IndexNotHeld)
+		c.gives(1)(c.refund(c.AccountKeys[1], first, 0, ""))
+	})
+}
+
+func TestKnownIssueAnIndexWhoseNodesLackThePastCannotRefundSomeSales(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := newFixture(t, "sqlite", memnet.New())
+		f.inLatestProtocol()
+		f.Slot = chain.SlotAt(time.Now().Add(-time.Minute))
+		ahead, emptied := f.NewNode(replica.Options{CheckpointEvery: 4}), f.NewNode(replica.Options{})
+		ahead.Follow(f.node.Node)
+		var skipped []chain.Purchase
+		for range 300 { // These fill all trees.
+			sale := f.Purchase(0, 1, 1)
+			skipped = append(skipped, sale, f.Refund(f.Purchase(1, 0, 1), sale))
+		}
+		ahead.Finalize(skipped...)
+		for range 8 {
+			ahead.Finalize()
+			ahead.Settle()
+		}
+		must(0, emptied.RestoreFrom(ahead))
+		f.node.Stop()
+		f.node = f.Serve(emptied, rpc.Limits{})
+		s := f.start(following(f.node), func(config *index.Config) { config.SkipPast = true })
+		time.Sleep(time.Second)
+		first, second := f.Purchase(0, 1, 1), f.Purchase(0, 1, 1)
+		f.node.Finalize(first, second, f.Refund(f.Purchase(1, 0, 1), second))
+		tally := func() api.TallyAnswer {
+			return must(s.catchUp().client(token).Tally(insisting(t.Context()), f.ID(first), first.Payee, 0))
+		}
+		tally()
+		time.Sleep(10 * time.Second)
+		answer := tally()
+		ours, _, _ := answer.Path.Roots(f.ID(first), chain.Tally{})
+		node := must(client.Connect(t.Context(), client.Config{URLs: []string{f.node.URL}, ChainID: f.Network.Network.ID, DialContext: f.DialContext}))
+		defer node.Close()
+		root := must(node.Records(t.Context(), chain.Final, answer.Book.RootKey(first.Payee, f.ID(first)))).Records[0]
+		knownissue.Expect(t, "its tree is not the ledger's", ours != chain.Hash(root.Value))
 	})
 }
 

@@ -2,10 +2,12 @@ package index_test
 
 import (
 	"database/sql"
+	"fmt"
 	"net/http"
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -102,6 +104,29 @@ func TestARestoreWithOldNotesHasTheShopRecheckWhatItWasSent(t *testing.T) {
 		})
 		if got != "received recheck received" {
 			t.Errorf("the last words are %s", got)
+		}
+	})
+}
+
+func TestAShopIsAskedToRecheckOnlyOnceTheIndexHasCaughtUp(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := newFixture(t, "sqlite", memnet.New())
+		f.node.Finalize()
+		s, shop, db := f.start().catchUp(), f.newReceiver(), f.sql()
+		s.addEndpoint(shop, f.Address(1), chain.Provisional)
+		must(0, s.stop())
+		for range 300 { // more than one transaction takes
+			f.node.Finalize()
+		}
+		sale := f.node.Finalize(f.Purchase(0, 1, 1)).Header.Seq
+		must(db.Exec(fmt.Sprintf("CREATE TRIGGER stall BEFORE INSERT ON partials WHEN new.seq = %d BEGIN SELECT RAISE(ABORT, 'full'); END", sale)))
+		f.start()
+		if time.Sleep(10 * time.Second); len(shop.all()) > 0 {
+			t.Errorf("while the index lacks the sale, the shop hears %v", types(shop.all()))
+		}
+		must(db.Exec("DROP TRIGGER stall"))
+		if time.Sleep(10 * time.Second); !slices.Contains(types(shop.all()), "provisional.recheck") {
+			t.Errorf("afterwards it has heard %v", types(shop.all()))
 		}
 	})
 }

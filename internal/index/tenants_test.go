@@ -19,6 +19,7 @@ import (
 	"kestrel/internal/access"
 	"kestrel/internal/index"
 	"kestrel/internal/index/httpapi"
+	"kestrel/internal/lab/memnet"
 )
 
 // writeAccess gives each holder its name as its token.
@@ -228,6 +229,35 @@ func TestWebhooksPauseWhileTheirTokenIsWithdrawn(t *testing.T) {
 		}
 		writeAccess(t, file, holders...)
 		receivers["narrowed"].await(2)
+	})
+}
+
+func TestAShopsNewTokenTakesOverTheMessagesOfAWithdrawnOne(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f, file := newFixture(t, "sqlite", memnet.New()), filepath.Join(t.TempDir(), "access.toml")
+		account := []chain.Address{f.Address(1)}
+		writeAccess(t, file, access.Entry{Name: "old", Accounts: account})
+		f.node.Finalize()
+		s, shop, thief := f.start(func(c *index.Config) { c.Access = must(access.Open(file, nil)) }).catchUp(), f.newReceiver(), f.newReceiver()
+		add := func(bearer string, r *receiver) {
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			r.endpoint = must(s.client(bearer).CreateWebhook(t.Context(), api.WebhookEndpoint{URL: r.url, Account: account[0], Level: chain.Final}))
+		}
+		add("old", thief)
+		add("old", shop)
+		writeAccess(t, file, access.Entry{Name: "new", Accounts: account})
+		time.Sleep(2 * time.Second)
+		f.node.Finalize(f.Purchase(0, 1, 1))
+		s.catchUp()
+		if status, text := s.raw("POST /v1/webhooks/"+shop.endpoint.ID+`/replay {"from": 0}`, "new"); status != http.StatusBadRequest || !strings.Contains(text, "same URL") {
+			t.Errorf("a replay that can send nothing gives %d: %s", status, text)
+		}
+		add("new", shop)
+		time.Sleep(5 * time.Second)
+		if len(shop.all()) != 1 || len(thief.all()) != 0 {
+			t.Errorf("the shop has heard %v, and the thief %v", types(shop.all()), types(thief.all()))
+		}
 	})
 }
 

@@ -10,6 +10,4 @@
 
 **Test.** `TestARushOfRefundedTransfersLeavesPurchasesRefundable`.
 
-**Still open.** An index that has skipped a shop's refunds cannot refund a sale that expires no later than one which was refunded elsewhere before the index's own first refund.
-The ledger then lets no new book begin for that sale, and its tree has tallies that the index lacks. Receipts carry only roots, so later refunds do not reveal them. Only the skipped history has them.
-Shown by `TestKnownIssueAnIndexThatSkippedThePastCannotRefundSalesBeforeAnothersRefund`.
+The new index's refunds have [a file of their own](a-new-index-could-not-refund-its-sales.md).

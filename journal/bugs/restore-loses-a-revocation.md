@@ -14,7 +14,7 @@ The rule does not ask whether there was a restore, so it also covers a switch to
 If the file is lost too, only the shop knows what was sent. So an index that starts without it sends each provisional endpoint one `provisional.recheck`, with the time of its database's last final block.
 We also weighed "all later payments are void unless sent again". The index cannot tell a restore from a move, so that would suspend sound orders at every move, and it would have to send them again. Asking is true in both cases.
 
-**What remains.** The file is not synced, so a loss of power can take its last lines.
+**What remains.** The file is not synced, so a loss of power can take its last lines. The recheck has since been made to follow every start, which covers that: see `TestARestoreWithOldNotesHasTheShopRecheckWhatItWasSent`.
 
 **Cost.** One unsynced write before each batch of provisional webhooks, and one query for each of their partial blocks. Other levels pay nothing.
 

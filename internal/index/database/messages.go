@@ -41,6 +41,8 @@ type Sendable struct {
 	Written *Progress
 	// Level is the one that their payments must have reached.
 	Level chain.Level
+	// CaughtUp lets a recheck go. Until then the index would not find the payments that the shop asks about.
+	CaughtUp bool
 	// Above leaves out the messages of this priority and lower.
 	Above int
 	Now   time.Time
@@ -105,10 +107,10 @@ func (db *DB) dueAt(ctx context.Context, s Sendable, priority, limit int) ([]Mes
 			EXISTS (SELECT 1 FROM progress WHERE seq = $5 AND hash = $6 UNION ALL SELECT 1 FROM partials WHERE seq = $5 AND hash = $6)
 		FROM messages m
 		WHERE endpoint = $1 AND state = 'pending' AND priority = $2 AND due_ms <= $3
-		AND (seq + 0 <= $7 AND seq <= (SELECT p.`+reached+` FROM progress p) OR type = '`+api.WebhookRevoked+`')
+		AND (seq + 0 <= $7 AND seq <= (SELECT p.`+reached+` FROM progress p) OR type = '`+api.WebhookRevoked+`') AND ($9 OR type <> '`+api.WebhookRecheck+`')
 		AND (SELECT COUNT(*) FROM messages e WHERE e.payment = m.payment AND e.state = 'pending'
 			AND e.sequence < m.sequence AND e.endpoint || '' = m.endpoint AND (m.member IS NULL OR e.member = m.member)) = 0
-		ORDER BY due_ms, sequence LIMIT $4`, s.Endpoint, priority, s.Now.UnixMilli(), limit, head.Seq, head.Hash[:], s.Written.Reached(s.Level), s.Written.Locked)
+		ORDER BY due_ms, sequence LIMIT $4`, s.Endpoint, priority, s.Now.UnixMilli(), limit, head.Seq, head.Hash[:], s.Written.Reached(s.Level), s.Written.Locked, s.CaughtUp)
 	if !holdsHead {
 		return nil, ErrOvertaken
 	}

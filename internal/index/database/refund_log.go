@@ -3,6 +3,8 @@ package database
 import (
 	"context"
 	"encoding/binary"
+	"slices"
+	"strings"
 	"time"
 
 	"kestrel/api"
@@ -67,6 +69,36 @@ func (v *View) Tally(ctx context.Context, account chain.Address, payment chain.I
 	return book, tallies.Path(payment), nil
 }
 
+// unmissed returns an expiry that is later than that of any payment whose refund the index has missed.
+func (p *Progress) unmissed() chain.Expiry {
+	return chain.ExpiryAt(p.Began.Time().Add(2 * (chain.MaxLifetime + time.Second)))
+}
+
+// MayLackRefundsIn reports whether a book may have refunds from before the index began, or be ruled out by them.
+func (p *Progress) MayLackRefundsIn(book chain.RefundBook) bool {
+	return p.Began != 0 && book.From < p.unmissed()
+}
+
+// skippedAtOnce is how many skipped refunds one transaction adds. The Writer waits for it.
+const skippedAtOnce = 5000
+
+// AddSkippedRefunds takes refunds from before the index began, as a node gives them. It may have some already.
+func (db *DB) AddSkippedRefunds(ctx context.Context, n *Numbering, refunds []api.Receipt) error {
+	var rows [][]any
+	for i := range refunds {
+		r := refunds[i]
+		r.Seq = n.StoredSeq(r.Seq)
+		rows = appendRefundRow(rows, &r)
+	}
+	insert := "INSERT INTO refund_log (" + strings.Join(refundLogColumns, ", ") + ") VALUES ($1, $2, $3, $4, $5, $6, $7, $8) ON CONFLICT DO NOTHING"
+	for some := range slices.Chunk(rows, skippedAtOnce) {
+		if err := db.update(ctx, func(tx transaction) error { return db.execEach(ctx, tx, insert, some) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // bookOf returns the book that holds the payments with an expiry, as far as the rows show.
 func (l refundLog) bookOf(ctx context.Context, expiry chain.Expiry) (chain.RefundBook, error) {
 	if expiry == chain.Never {
@@ -80,8 +112,7 @@ func (l refundLog) bookOf(ctx context.Context, expiry chain.Expiry) (chain.Refun
 // nextBook returns a book to begin for a payment with this expiry, if the present one is crowded or older than the index, and the ledger allows it.
 func (l refundLog) nextBook(ctx context.Context, present chain.RefundBook, tree []loggedRefund, expiry chain.Expiry) (next chain.RefundBook, begins bool, _ error) {
 	next.Bits = present.Bits
-	// Any refund that the index has missed was of a payment that expires before this, and so may be in any book that begins before it.
-	unmissed := chain.ExpiryAt(l.Began.Time().Add(2 * (chain.MaxLifetime + time.Second)))
+	unmissed := l.unmissed()
 	switch n := len(tree); {
 	case expiry == chain.Never:
 		return next, false, nil

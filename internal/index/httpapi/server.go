@@ -69,6 +69,8 @@ type Follower interface {
 	Balances(context.Context, []chain.Address) (api.Balances, error)
 	// Keys does the same, in up to two calls.
 	Keys(context.Context, chain.Address, chain.Level) (api.Keys, error)
+	// RecallRefunds begins to fetch an account's skipped refunds, if the ledger shows that a tally lacks them, and waits a little for that.
+	RecallRefunds(context.Context, DoubtfulTally)
 }
 
 // Config is what the handler needs.

@@ -7,6 +7,14 @@ import (
 	"kestrel/chain"
 )
 
+// A DoubtfulTally is from a book that may have refunds from before the index began.
+type DoubtfulTally struct {
+	Account chain.Address
+	Payment chain.ID
+	Book    chain.RefundBook
+	Path    chain.TallyPath
+}
+
 // tally is open to whoever may see the payment. Beside that one's own tally, it shows only hashes.
 func (q *queries) tally(p *params) query {
 	var id chain.ID
@@ -31,6 +39,10 @@ func (q *queries) tally(p *params) query {
 		}
 		answer := api.TallyAnswer{Epoch: s.Epoch, AsOf: s.asOf}
 		answer.Book, answer.Path, err = s.Tally(ctx, payee, original.ID, s.visible.To)
+		if err == nil && s.MayLackRefundsIn(answer.Book) {
+			// This answer's refund may be overtaken. The libraries then ask again.
+			q.Follower.RecallRefunds(ctx, DoubtfulTally{payee, original.ID, answer.Book, answer.Path})
+		}
 		return answer, err
 	}
 }

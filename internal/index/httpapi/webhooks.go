@@ -14,6 +14,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/index/database"
+	"kestrel/internal/index/webhook"
 )
 
 // webhooks manages the endpoints, each for whoever has a token for its account or group.
@@ -189,6 +190,9 @@ func (w *webhooks) replay(r *http.Request) (any, error) {
 			return err
 		})
 	})
+	if errors.Is(err, webhook.ErrTokenLost) {
+		return nil, failure(api.IndexInvalid, "%v", err)
+	}
 	return api.WebhookReplayed{Messages: count}, err
 }
 

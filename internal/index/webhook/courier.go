@@ -127,7 +127,7 @@ func (c *courier) fetch(ctx context.Context) time.Duration {
 		c.queue, c.queuedIn = nil, outlook
 	}
 	progress := c.progress.Load() // after the outlook, so that it is not an earlier Writer's
-	wanted := database.Sendable{Endpoint: endpoint.ID, Written: progress, Level: c.queuedIn.level, Now: now, Limit: fetchSize + c.throttle.most - c.inFlight + len(c.busy)}
+	wanted := database.Sendable{Endpoint: endpoint.ID, Written: progress, Level: c.queuedIn.level, CaughtUp: c.queuedIn.caughtUp, Now: now, Limit: fetchSize + c.throttle.most - c.inFlight + len(c.busy)}
 	if c.partial = len(c.queue) > 0; c.partial {
 		wanted.Above = c.queue[len(c.queue)-1].Priority
 	}

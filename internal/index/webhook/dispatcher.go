@@ -9,6 +9,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -44,6 +45,8 @@ type Config struct {
 	Backoff []time.Duration
 	// Current reports whether the index can vouch for its provisional payments.
 	Current func() bool
+	// Stale, unless it is nil, reports whether it may lack even final payments. A shop is not asked to recheck meanwhile.
+	Stale func() bool
 	// Unconfirmed, unless it is nil, reports whether even its final payments may have been undone. Only sealed ones are sent meanwhile.
 	Unconfirmed func() bool
 	// Held, unless it is nil, reports whether nothing may be sent.
@@ -205,6 +208,8 @@ func (d *Dispatcher) Advance(progress database.Progress, notified map[string]uin
 type outlook struct {
 	level                chain.Level
 	revocations, writers uint64
+	// caughtUp is set only for an endpoint at the level provisional.
+	caughtUp bool
 }
 
 // outlook makes an endpoint for provisional payments wait for locks while the index is not current,
@@ -216,10 +221,11 @@ func (d *Dispatcher) outlook(level chain.Level) outlook {
 	if level > chain.Provisional {
 		return outlook{level: level, writers: d.writers.Load()}
 	}
+	caughtUp := true
 	if !d.config.Current() {
-		level = chain.Locked
+		level, caughtUp = chain.Locked, d.config.Stale == nil || !d.config.Stale()
 	}
-	return outlook{level, d.progress.Load().Revocations, d.writers.Load()}
+	return outlook{level, d.progress.Load().Revocations, d.writers.Load(), caughtUp}
 }
 
 func (d *Dispatcher) isHeld() bool { return d.config.Held != nil && d.config.Held() }
@@ -281,7 +287,7 @@ func (d *Dispatcher) CheckURL(ctx context.Context, url string) error {
 }
 
 // Add gives an endpoint its id and its secret, and saves it. It is told of the payments after the present moment.
-// The token is the ID of an entry in Access, or empty for the operator's. An equal endpoint without a token would outlast this one's withdrawal, and is replaced.
+// The token is the ID of an entry in Access, or empty for the operator's. It replaces an equal endpoint whose token is withdrawn, and one without a token, which would outlast this one's withdrawal.
 func (d *Dispatcher) Add(ctx context.Context, endpoint api.WebhookEndpoint, token string, present database.Moment) (api.WebhookEndpoint, error) {
 	defer d.reload()
 	var key [32]byte
@@ -293,9 +299,18 @@ func (d *Dispatcher) Add(ctx context.Context, endpoint api.WebhookEndpoint, toke
 		endpoint.ID += operatorsSuffix
 	}
 	return endpoint, d.config.DB.AddEndpoint(ctx, database.Endpoint{WebhookEndpoint: endpoint, Added: present}, func(older database.Endpoint) bool {
-		return token != "" && !strings.Contains(older.ID, tokenSeparator) && older.URL == endpoint.URL && older.Level == endpoint.Level
+		isFree := !strings.Contains(older.ID, tokenSeparator) || d.hasLostItsToken(&older.WebhookEndpoint)
+		return token != "" && isFree && older.URL == endpoint.URL && older.Level == endpoint.Level
 	})
 }
+
+// hasLostItsToken reports whether the one that added an endpoint may no longer read its payments. No replay resumes that endpoint, since a thief may have added it.
+func (d *Dispatcher) hasLostItsToken(endpoint *api.WebhookEndpoint) bool {
+	return addedBy(endpoint) != "" && !d.covers(addedBy(endpoint), endpoint)
+}
+
+// ErrTokenLost refuses a replay that would send nothing.
+var ErrTokenLost = errors.New("the token that added this endpoint is no longer in force. Add the same URL and level with a token that is, and the new endpoint takes over the messages")
 
 // Remove forgets an endpoint, and stops sending to it.
 func (d *Dispatcher) Remove(ctx context.Context, id string) error {
@@ -316,6 +331,9 @@ func (d *Dispatcher) Replay(ctx context.Context, id, token string, which api.Web
 	c, err := d.awaitCourier(ctx, id)
 	if err != nil {
 		return 0, err
+	}
+	if d.hasLostItsToken(&c.sender.endpoint.WebhookEndpoint) {
+		return 0, ErrTokenLost
 	}
 	count, err := d.config.DB.Replay(ctx, id, which, time.Now())
 	d.pauses.change(id, func(p *database.Pause) {
