@@ -22,7 +22,7 @@ A file may be dated ahead, and `access` works out its members again when a date 
 **Options.** To take the later of the seen moment and the date mends the first two rows, and leaves the order of four functions as it was. To keep no history, and ask the file each time, forgets a leaver whose line is deleted.
 
 **Tests.** `TestAGroupHearsOfItsMembersSalesAndNoOthersWhateverBefallsItsFileAndIndex` plays random edits (undated, dated, ahead) and faults (mistakes, pauses, stops, restores, lag) against the operator's intent. It has 45 seeds, and passed 1,500 once.
-Its first run failed on a line that was added and removed within one stop. That leaves no trace, so the stories leave it out. Three staged tests are beside it, and `TestAMoveThatIsDatedAheadCountsFromItsVeryTime` is for tokens.
+Its first run failed on a line that was added and removed within one stop. That leaves no trace, so the stories leave it out. Four staged tests are beside it, and `TestAMoveThatIsDatedAheadCountsFromItsVeryTime` is for tokens.
 
 **Cost.** A `member_since` in the past now brings up to a day of messages, and the group's ends of holds and requests wait for them. The bound is there because a backlog reads everybody's payments.
 A request that ended before a late date was read is not announced, since the index has stopped watching it. Messages that were sent before a late `member_until` cannot be taken back.

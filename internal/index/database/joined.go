@@ -24,9 +24,9 @@ type memberList struct {
 	compared bool
 	// unsaved are the accounts whose rows are out of date.
 	unsaved map[chain.Address]bool
-	// grew says that the latest edits have added to some stay, and backdated has the accounts for which that goes back before them.
+	// grew says that the latest edits have added to some stay, and backdated has what of that lies before them.
 	grew      bool
-	backdated map[chain.Address]Moment
+	backdated []lateStay
 }
 
 // anybody stands in the table joined for the accounts that a missing or faulty file may hide.
@@ -56,8 +56,9 @@ func (l *memberList) take(e edit, joined, left window) {
 		}
 		l.stays[account], l.unsaved[account] = is, true
 		gain := is.gainOver(was)
-		if l.grew = l.grew || gain != forever; gain.before(joined.from) {
-			l.backdated[account] = earlierOf(gain, cmp.Or(l.backdated[account], forever))
+		l.grew = l.grew || len(gain) > 0
+		for _, s := range gain.without(joined.from, forever) {
+			l.backdated = append(l.backdated, lateStay{account, s.joined.Time, s.left.Time})
 		}
 	}
 	back = slices.DeleteFunc(back, func(account chain.Address) bool { return absent[account].IsZero() })
@@ -75,7 +76,7 @@ func (l *memberList) setAbsent(absent access.Absences) {
 
 // follow takes in the edits that the list lacks. stored is where the database is, and whole the last moment at which a loaded list is known to have had no removal that it lacks.
 func (l *memberList) follow(edits []edit, sound bool, stored, whole Moment) {
-	l.grew, l.backdated = false, map[chain.Address]Moment{}
+	l.grew, l.backdated = false, nil
 	for _, e := range edits {
 		if e.saved && l.compared {
 			continue

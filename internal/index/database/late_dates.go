@@ -2,6 +2,7 @@ package database
 
 import (
 	"context"
+	"math"
 	"slices"
 
 	"kestrel/api"
@@ -13,7 +14,7 @@ import (
 const (
 	// latestDate is how far back that goes. A backlog reads everybody's payments.
 	latestDate api.Timestamp = 24 * 60 * 60 * 1000
-	// mostLateLookUps is how many accounts are looked up in one transaction, to see whether they have any such payments.
+	// mostLateLookUps is how many late stays are looked up in one transaction, to see whether they have any such payments.
 	mostLateLookUps = 1000
 )
 
@@ -23,31 +24,44 @@ type arrears struct {
 	since api.Timestamp
 }
 
-// arrearsOf takes the moments from which some accounts turn out to have been members.
-func arrearsOf(ctx context.Context, view *View, backdated map[chain.Address]Moment) (arrears, error) {
-	end := PositionOf(view.Head.Seq+1, 0)
-	owed := arrears{Span{end, end}, view.Time}
-	for account, from := range backdated {
-		since := max(from.Time, view.Time-latestDate)
-		if owed.since = min(owed.since, since); len(backdated) > mostLateLookUps {
-			continue
-		}
-		start, err := firstPositionAfter(ctx, view, since)
+// A lateStay is a part of one that the index has learnt of only afterwards.
+type lateStay struct {
+	account      chain.Address
+	after, until api.Timestamp
+}
+
+func arrearsOf(ctx context.Context, view *View, late []lateStay) (arrears, error) {
+	oldest := view.Time - latestDate
+	late = slices.DeleteFunc(slices.Clone(late), func(s lateStay) bool { return s.until <= oldest })
+	owed, whole := arrears{Span{From: math.MaxInt64}, view.Time}, lateStay{after: view.Time}
+	for _, s := range late {
+		whole.after, whole.until = min(whole.after, max(s.after, oldest)), max(whole.until, s.until)
+	}
+	owed.since = whole.after
+	isMany := len(late) > mostLateLookUps
+	if isMany {
+		late = []lateStay{whole}
+	}
+	for _, s := range late {
+		from, err := firstPositionAfter(ctx, view, max(s.after, oldest))
 		if err != nil {
 			return owed, err
 		}
-		found, err := view.History(ctx, account, []Side{Payee, Payer}, Selection{Span: Span{start, owed.From}, Outcome: chain.Paid, OldestFirst: true, Limit: 1})
+		to, err := firstPositionAfter(ctx, view, s.until)
 		if err != nil {
 			return owed, err
-		} else if len(found) > 0 {
-			owed.From = PositionOf(found[0].Seq, found[0].Index)
+		}
+		var found []api.IndexedPayment
+		if !isMany {
+			found, err = view.History(ctx, s.account, []Side{Payee, Payer}, Selection{Span: Span{from, to}, Outcome: chain.Paid, OldestFirst: true, Limit: 1})
+		}
+		if err != nil {
+			return owed, err
+		} else if isMany || len(found) > 0 {
+			owed.Span = Span{min(owed.From, from), max(owed.To, to)}
 		}
 	}
-	var err error
-	if len(backdated) > mostLateLookUps {
-		owed.From, err = firstPositionAfter(ctx, view, owed.since)
-	}
-	return owed, err
+	return owed, nil
 }
 
 func firstPositionAfter(ctx context.Context, view *View, time api.Timestamp) (Position, error) {

@@ -226,15 +226,12 @@ func (h history) with(s stay) history {
 	return h
 }
 
-// gainOver returns the first moment that is in this history and not in another, or forever.
-func (h history) gainOver(other history) Moment {
+// gainOver returns what this history has and another lacks.
+func (h history) gainOver(other history) history {
 	for _, s := range other {
 		h = h.without(s.joined, s.left)
 	}
-	if len(h) == 0 {
-		return forever
-	}
-	return h[0].joined
+	return h
 }
 
 // end returns that of the last stay, or zero.

@@ -133,7 +133,7 @@ func (s *groupStory) store(blocks bool) {
 }
 
 func (s *groupStory) sales(table string) []storySale {
-	rows, err := s.db.reads.Query("SELECT member, seq FROM " + table + " WHERE type = '" + api.WebhookReceived + "'")
+	rows, err := s.db.reads.Query("SELECT member, seq FROM " + table + " WHERE type = '" + api.WebhookReceived + "' ORDER BY seq, member")
 	check(s.t, err)
 	defer rows.Close()
 	var sales []storySale
@@ -338,6 +338,27 @@ func TestADateThatComesLateBringsTheSalesSince(t *testing.T) {
 		s.compare()
 		if got := len(s.sales("messages")); got != len(s.heard) {
 			s.t.Errorf("%d messages tell of %d sales", got, len(s.heard))
+		}
+	})
+}
+
+// A backlog reads everybody's payments, and the ends of the group's holds and requests wait for it.
+func TestALateDateMakesTheIndexReadOnlyWhatItAdds(t *testing.T) {
+	tellStory(t, 0, func(s *groupStory) {
+		joined := time.Now()
+		s.sellAndWait()
+		s.lines[1] = []access.Stay{{}}
+		s.write()
+		for range 3 {
+			s.sellAndWait()
+		}
+		s.lines[1][0].Since = joined
+		s.write()
+		_, err := s.db.writes.Exec("DELETE FROM messages WHERE seq > 2")
+		check(s.t, err)
+		s.store(true)
+		if got := s.sales("messages"); !slices.Equal(got, []storySale{{0, 2}, {1, 2}}) {
+			s.t.Errorf("there are messages about %v", got)
 		}
 	})
 }
