@@ -48,7 +48,7 @@ No row moved beyond its noise, so none was kept. At 0.4 Mbit/s the queues stayed
 Before the last row it skipped that slot, so what had been accepted early in it waited for the end of the next, and for another handover.
 
 Five real validators without anchors had syncs of 350 ms, at 300 payments a second on a busy machine, once each. Three restarts left 331, 0 and 258 late verdicts before, and 511, 0 and 10 after.
-The first was the proposer's. That takes a failover, whose syncs alone last over 2 s. With anchors each commit takes two syncs, so one lock can take 1.4 s. `history/known-slow-disks-late-verdicts` has anchors, and still shows.
+The first was the proposer's. That takes a failover, whose syncs alone last over 2 s. With anchors each commit takes two syncs, so one lock can take 1.4 s: without any restart, about three quarters of the verdicts were late in both builds, and 38% in one shorter run of the new one. `history/known-slow-disks-late-verdicts` has anchors, and still shows.
 
 A read node that has lacked a known partial block for a second now [takes no sends](bugs/far-behind-read-node-took-sends.md).
 

@@ -11,7 +11,8 @@ A node that was catching up saved no increments at all, so as not to hold up its
 
 **Fix.** A node saves its first checkpoint as soon as it has 10,000 accounts or payments. With a large genesis that is at its first block, usually before any load.
 One that is catching up saves an increment for every 200,000 payments.
+Two read nodes with 2 million accounts were killed after 20 s at 12,000 retail payments a second. On four shared cores, in one run each, they answered after 5.4 and 5.7 s before, and after 1.7 and 2.0 since.
 
-**Cost.** One more checkpoint, which the validators of a new chain all write at once. Catching up gathers increments, at about 0.2 µs a payment beside the loop.
+**Cost.** One more checkpoint, which the validators of a new chain all write at once. Catching up now gathers increments, which takes a live node 0.2 µs a payment. We did not measure it there.
 
 **Test.** `TestANewNodeDoesNotWaitForItsPhaseToBoundItsReplay` and `TestANodeThatIsCatchingUpBoundsItsReplay` in `internal/state/replica`. They replayed 15 of 15 and 150 of 150 payments before.
