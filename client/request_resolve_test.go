@@ -11,6 +11,7 @@ import (
 	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/node/rpc"
 )
@@ -219,5 +220,38 @@ func TestPayRulesOutTheAttemptsThatFollowedAnOldDecline(t *testing.T) {
 		equal(t, client.SafeToPayAfresh(err), true)
 		equal(t, errorOf(f.Relay(f.ctx, heldBack, chain.Final)) != nil, true)
 		equal(t, f.has(cafe), 0)
+	})
+}
+
+func TestKnownIssueAnExpiredAttemptsIDPassesForAPlainPurchases(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := startForgetful(t, 1000, rpc.Limits{})
+		link := f.sell(client.Sale{Amount: 10, Lifetime: day})
+		unsent := f.signedAt(link).Purchase
+		must(t, errorOf(f.payRequest(0, link, 0)))
+		knownissue.Expect(t, "it is safe to pay afresh", client.SafeToPayAfresh(errorOf(f.Await(f.ctx, unsent.ID(), chain.Final))))
+	})
+}
+
+func TestKnownIssueBeforeVersion5ANodeCanPassOffAnOldDecline(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := startForgetfulIn(t, 4, 1000, rpc.Limits{})
+		request := f.sell(client.Sale{Amount: chaintest.Funds + 1})
+		early := chain.SlotAt(time.Now()) - 2
+		equal(t, declinedFor(errorOf(f.payRequest(0, request, 0))), chain.InsufficientFunds)
+		f.topUp()
+		must(t, errorOf(f.payRequest(0, request, 0)))
+		liar := f.alteringAt(f.altering(api.MethodRequest, callingOpen), api.MethodStatus, func(result any) any {
+			result.(map[string]any)["slot"] = early
+			return result
+		})
+		f.connectTo(f.alteringAt(liar, api.MethodSend, func(result any) any {
+			result.(map[string]any)["acceptance"] = api.Acceptance{LastSlot: chain.SlotAt(time.Now())}
+			return result
+		}))
+		ctx, cancel := context.WithTimeout(f.ctx, 5*time.Second)
+		defer cancel()
+		_, err := f.PayRequest(ctx, f.AccountKeys[0], request, client.PayOptions{})
+		knownissue.Expect(t, "a paid request is called declined", client.SafeToPayAfresh(err))
 	})
 }

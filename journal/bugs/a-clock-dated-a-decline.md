@@ -31,6 +31,6 @@ and the first call that pays it may report its decline. That no covers all that 
 | Wait for the request's expiry | Up to a minute at a gate. |
 
 **Cost.** A first decline at a brief request takes two attempts: twice the time, a second prompt, and a second decline in the histories. A gate needs a second tap. Payments that succeed do nothing more.
-On a chain before version 5, which has no fences, `PayRequest` still goes by its node's time, and the others are undecided. The load stops its Go clients at the first decline, so it does not measure the withdrawal.
+On a chain before version 5, which has no fences, `PayRequest` still goes by its node's time (`TestKnownIssueBeforeVersion5ANodeCanPassOffAnOldDecline`), and the others are undecided. The load stops its Go clients at the first decline, so it does not measure the withdrawal.
 
 **Tests.** `TestNoClockLetsANodePassOffAnOldDecline`, `TestAFastClockLeavesNoDeclineUndecided`, `TestPayRulesOutTheAttemptsThatFollowedAnOldDecline`, and "no clock and no acceptance makes an old decline news" in `request-pay.test.ts`.
