@@ -80,7 +80,6 @@ A new entry begins with its title, an empty line, and a line such as `> Area: co
 - **Open:** [A new process's first tap](first-tap.md). A node answers a new client's first calls before they arrive, and a payment can go with the upgrade.
 - **Open:** [Telling a slow subscriber that its events are old](slow-subscribers.md). The node marks events that wait to leave its host, and the libraries mark all that are two seconds old.
 - **Open:** [Ten million tills](tills.md). Handshakes take turns, and busy accounts get their receipts in binary. 400 read nodes miss 300 ms.
-- **Open:** [Wallets behind a thin link](wallets-behind-a-thin-link.md). Free hedges, and not questions, began the collapse. A payment fetches one proof, compressed, at its nearest read node.
 - [What a send costs the node that takes it](api-cost.md). What a send costs, and which libraries parse it.
 - [Leaving a connection that is backed up](backed-up-connections.md). A client bounds the sends that queue on one connection, and takes the rest to another validator.
 - [Books for 50,000 merchants](books.md). Balances are worked back from a node's, and a background task adds up flows between sets of groups.
@@ -138,15 +137,17 @@ A new entry begins with its title, an empty line, and a line such as `> Area: co
 - [Two parents, and a read node that knows its own slowness](two-parents.md). A read node takes its stream from the first of two near parents, and tells its own slowness from theirs.
 - [Typos in addresses](typos-in-addresses.md). Where the commands print checksums, and when they ask before paying.
 - [Not waiting for what is silent](waiting-for-the-silent.md). Logs drop lines, dials overlap, and probes try the work that they stand for.
+- [Wallets behind a thin link](wallets-behind-a-thin-link.md). Free hedges, and not questions, began the collapse. A payment fetches one proof, compressed, at its nearest read node.
 - [No money for the zero address](zero-address.md). The door refuses a payment to the zero address, and the ledger voids it.
 
 ## Speed
 
 - **Open:** [Backing off a thin link](backing-off-a-thin-link.md). Validators behind a thin link ask for no sub-blocks, its read nodes keep to one stream, and its shops come home.
 - **Open:** [What a real client costs beside the load's wallets](cost-of-a-proof.md). Questions and proofs in binary, each anchor once for a connection, a crowd's absences together, and a line for purchases without room.
-- **Open:** [Lag holds a payment](lag-holds-a-payment.md). A node denies a payment only by a state that is provably no older than the send. Until it has one, the payment waits.
+- **Open:** [Lag holds a payment](lag-holds-a-payment.md). A node denies a payment only by a state that is provably no older than the send. No payment waits for two handovers, and a thin region keeps its stream.
 - **Open:** [Mending the brakes](mending-the-brakes.md). Crowds after a halt or a rush are spread and paced. Small MTUs and floods of questions get fewer payments refused. For longer routes and slow syncs that is unproven.
 - **Open:** [No node stays behind: the tables before and after](no-node-stays-behind.md). Forty validators on shared hosts, in three sittings. Retail keeps 300 ms at 100,000 a second where no host loses much over a third of its time, and not at 150,000.
+- **Open:** [Overloads that drop nothing, and end with their cause](overloads-that-end.md). No thread of a lower priority; the chain waits for those that a seal needs; far proposers keep their term.
 - **Open:** [Refusals and lost replies on slow hosts](refusals-on-slow-hosts.md). A slow validator's own backlog does not shut its window. A wallet hears of a forwarded send before it gives its node up.
 - **Open:** [A validator that is too slow follows by receipts](shedding-signatures.md). A slow validator sheds the sub-blocks and stays one lock behind; answers are decoded side by side; snapshots go by payments.
 - **Open:** [What stolen time did on hosts, and what it did not](stolen-hosts.md). Why cards collapsed on hosts; choosing a successor by how fast it follows; short steps for a slow loop.
@@ -194,7 +195,6 @@ A new entry begins with its title, an empty line, and a line such as `> Area: co
 - [One copy for each region](one-copy-per-region.md). Every lane that is not quiet sends through a relay in each distant region.
 - [Forty validators on one machine](one-machine.md). Forty validators on 32 cores.
 - [Refusing early without knowing the capacity](overload.md). The first gate: no configured capacity, and signature checks do all the waiting.
-- [Overloads that drop nothing, and end with their cause](overloads-that-end.md). No thread of a lower priority; the chain waits for those that a seal needs; far proposers keep their term.
 - [P-256 in vectors](p256-in-vectors.md). Cards are checked in batches, with a hint that needs no trust. The bounds of that arithmetic, and why hints for Ed25519 lost.
 - [Following the bottleneck past 100,000 a second](past-100000.md). Following the bottleneck on separate hosts.
 - [Performance](performance-before-0.2.md). Earlier builds' targets and runs.

@@ -768,16 +768,18 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 
 ## Index
 
+- **Open:** [An index that skipped the past could not refund some sales that it held](a-new-index-could-not-refund-its-sales.md).
 - **Open:** [After a drop, sums of refunds were too low](drop-changes-later-refund-totals.md).
 - **Open:** [An index 440 ms from its node called itself stale](known-far-index-is-stale.md).
 - **Open:** [A halt holds all webhooks, also retries that are due](known-halt-holds-webhooks.md).
 - **Open:** [After a silence and a gap, one dead node held the pending webhooks](known-silence-and-gap-hold-webhooks.md).
-- **Open:** [Refunded transfers blocked a purchase's refund, and a new index cannot refund some sales](refunded-transfers-blocked-a-purchases-refund.md).
 - [A book of refunds looked younger than the index](a-book-looked-younger-than-the-index.md).
 - [A mere claim counted as a refund, and a refunded fee as earned, where an index lacked the sale](a-claim-counted-as-a-refund-where-the-sale-was-missing.md).
 - [An index that started with a faulty group denied that group's payments](a-faulty-group-made-the-index-deny-a-payment.md).
 - [After a failover from a hung PostgreSQL primary, the index stood still for over a minute](a-hung-primary-stopped-the-index.md).
 - [A member that was back after a stop was told of its time away](a-member-back-after-a-stop-was-told-its-absence.md).
+- [Once a shop's token was replaced, its waiting webhooks could never be delivered](a-new-token-could-not-resume-webhooks.md).
+- [A shop was asked to recheck before the index had caught up](a-recheck-came-before-the-index-had-caught-up.md).
 - [A member that came back just after a restart brought its group all its sales from while it was away](a-restart-revived-a-leaver.md).
 - [Some restores asked nobody to recheck](a-restore-asked-nobody-to-recheck.md).
 - [An edit that the index saw overruled its date](a-seen-edit-overruled-its-date.md).
@@ -785,6 +787,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [One account in many groups stopped the books of all](account-in-many-groups-stops-the-books.md).
 - [A sealed history failed while sealing was paused](all-history-fails-while-sealing-is-paused.md).
 - [An edit of a group that the index saw before any node had answered lost and leaked webhooks](an-edit-before-the-first-answer-was-misdated.md).
+- [An index went on calling payments final after a fork's other side was sealed](an-index-ignored-a-seal-of-the-other-side.md).
 - [An index of some accounts left issues out of a bank's position](an-index-of-some-accounts-left-issues-out-of-a-position.md).
 - [An undated edit of a group stopped the whole index, and some messages went by the present members](an-undated-edit-stopped-the-index.md).
 - [After an upgrade from 0.4.0, a group was told of sales that a leaver made after it left](an-upgrade-told-a-group-of-a-leavers-sales.md).
@@ -865,6 +868,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [An endpoint that was added again with a token went on after the token's withdrawal](readded-endpoint-still-leaks-after-withdrawal.md).
 - [A rebuilt index resumed an endpoint whose token was withdrawn](rebuilt-index-resumes-a-withdrawn-endpoint.md).
 - [A refund was refused for good where the index merely could not know](refund-refused-behind-two-indexes.md).
+- [Refunded transfers blocked a purchase's refund, and a new index cannot refund some sales](refunded-transfers-blocked-a-purchases-refund.md).
 - [A trickle of refunds made an index fall behind for good](refunds-stall-an-index-with-a-distant-database.md).
 - [One shop's replay stalled the index](replay-stalls-index.md).
 - [In a successor, `request.paid` gave a wrong block and seq](request-paid-has-a-wrong-block-in-a-successor.md).
@@ -989,7 +993,6 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 
 ## Load
 
-- **Open:** [A link that had just filled was taken for a longer route, and accepted payments were lost](full-link-taken-for-longer-route.md).
 - **Open:** [After a cut, a validator that the majority needed waited twice for nothing](known-flapping-one-way-cuts.md).
 - **Open:** [Verdicts are late when all uplinks shrink to 0.4 Mbit/s](known-full-links-late-verdicts.md).
 - **Open:** [Lanes went on accepting while the majority needed validators that were far behind](known-laggards-needed.md).
@@ -1009,9 +1012,11 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [A burst of payments was accepted, and then dropped](burst-accepted-and-dropped.md).
 - [A busy proposer dropped sub-blocks that it already had](busy-proposer-drops-what-it-is-checking.md).
 - [A validator that was cut off answered `overloaded`](cut-off-lane-says-overloaded.md).
+- [A read node that was far behind took sends](far-behind-read-node-took-sends.md).
 - [Validators that were far apart kept their lanes closed](far-validators-closed-their-lanes.md).
 - [Uplinks that flap in turn stalled the healthy two of three validators](flapping-uplinks-in-turn-stall-three.md).
 - [A burst that was sent through another validator ended as `outcome_unknown`](forwarded-burst-ends-as-outcome-unknown.md).
+- [A link that had just filled was taken for a longer route, and accepted payments were lost](full-link-taken-for-longer-route.md).
 - [Losing half of the datagrams was worse than losing all](half-lost-datagrams-refuse-payments.md).
 - [A hot lane ran its own link so full that it dropped payments](hot-lane-fills-its-own-link.md).
 - [Jitter made lanes refuse payments on idle links](jitter-refused-as-overloaded.md).
@@ -1026,9 +1031,11 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [A longer route made lanes refuse even a light load](longer-route-refuses-a-light-load.md).
 - [A node that was new, or catching up, replayed half a minute at its start](new-node-replayed-all.md).
 - [One link that loses large packets makes two sound validators stale, and closes their lanes](one-link-losing-large-packets-closes-lanes.md).
+- [One payment that had waited too long got all the others refused](one-long-wait-refused-all.md).
 - [One burst made a lane refuse half of its payments for good](overdue-lane-refuses-for-ever.md).
 - [Overloaded validators admitted more while the chain was most of a second behind](overloaded-chain-falls-behind.md).
 - [Questions with proofs used up a token's rate, and its purchases expired unsent](proofs-starve-sends.md).
+- [A read node behind a link that had just filled dropped its only way out](read-node-dropped-its-only-way-out.md).
 - [Sends that took no place filled the window, and the lane refused its shoppers](refused-sends-fill-the-window.md).
 - [After one large burst, a lane refused ordinary bursts for as long as they came](refusing-lane-never-takes-bursts-again.md).
 - [On slow disks, a validator that started deposed the proposer](restart-deposes-a-proposer-that-stays.md).
