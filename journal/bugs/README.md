@@ -559,6 +559,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - **Open:** [A clock said whether a decline was new](a-clock-dated-a-decline.md).
 - **Open:** [One attempt's end was called safe to pay afresh](an-attempts-end-was-called-safe.md).
 - **Open:** [A name's frozen first address won every race](frozen-address-wins-every-race.md).
+- **Open:** [A fence that the till cannot read overtakes a card](known-private-fence-overtakes-a-card.md).
 - **Open:** [A payout paid again under another form of its id](payout-id-from-another-machine-pays-again.md).
 - [A backlog's age left out a halt](a-backlogs-age-left-out-a-halt.md).
 - [A broken answer failed the whole call](a-broken-answer-failed-the-whole-call.md).
