@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kestrel/internal/node/daemon"
+	"kestrel/internal/node/heap"
 	"kestrel/internal/node/sliced"
 	"kestrel/internal/state/genesis"
 	"kestrel/internal/state/slicing"
@@ -35,6 +36,8 @@ func (c *slicedCommand) Run(ctx context.Context) error {
 		if err := c.manageHeap(ctx, 0, false, 100); err != nil {
 			return err
 		}
+	} else {
+		heap.StayWithin(heap.Total())
 	}
 	trust, err := c.trust()
 	if err != nil {

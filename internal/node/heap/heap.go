@@ -35,6 +35,12 @@ func LimitGarbage(ctx context.Context, percent int) {
 	}
 }
 
+// StayWithin has the collector keep the process under a cap, which the runtime does not know of. A quarter is left for
+// the program's own pages and the kernel's buffers. A lower GOMEMLIMIT stays.
+func StayWithin(bytes uint64) {
+	debug.SetMemoryLimit(int64(min(bytes/4*3, uint64(debug.SetMemoryLimit(-1)))))
+}
+
 // garbagePercent also allows six times as much garbage as a long collection has to scan, but at most 200%. So few partial blocks meet one.
 func garbagePercent(usual int, live, scanned uint64) int {
 	const quicklyScanned = 24 << 20
