@@ -13,25 +13,33 @@ func (c *call) end(p *api.EndParams) *api.Error {
 	if (len(p.End) == 0) == (len(p.Genesis) == 0) {
 		return api.Errorf(api.CodeInvalidParams, "params: give either an end or a genesis")
 	}
-	var err error
-	ending, sliced := c.server.Replica.Ending(), c.server.Sliced != nil
-	c.server.verifying.Lock()
-	if sliced {
-		*p, err = ending.Verify(*p)
-	} else {
-		err = ending.Take(*p)
+	if c.server.Sliced == nil {
+		return c.takeEnd(*p)
 	}
-	c.server.verifying.Unlock()
-	switch {
-	case errors.Is(err, chain.ErrUnauthorized):
-		return api.Errorf(api.CodeActUnauthorized, "%v", err)
-	case err != nil:
-		return api.Errorf(api.CodeActNotAllowed, "%v", err)
-	case sliced: // Only a ledger says who the operators are. The feed brings the end back.
-		return c.askParent(upwardCall{params: p, forensic: true})
+	c.server.verifying.Lock()
+	notice, err := c.server.Replica.Ending().Verify(*p)
+	if c.server.verifying.Unlock(); err != nil {
+		return refuseEnd(err)
+	}
+	// A parent knows better who the operators are, and its feed brings the end back. Without one, the node does as a full node that is cut off.
+	return c.askParent(upwardCall{params: &notice, forensic: true, alone: func() *api.Error { return c.takeEnd(notice) }})
+}
+
+func (c *call) takeEnd(notice api.EndParams) *api.Error {
+	c.server.verifying.Lock()
+	err := c.server.Replica.Ending().Take(notice)
+	if c.server.verifying.Unlock(); err != nil {
+		return refuseEnd(err)
 	}
 	c.look()
 	return c.epochs(&api.EpochsParams{After: chain.MaxEpoch, Protocol: chain.LatestProtocol})
+}
+
+func refuseEnd(err error) *api.Error {
+	if errors.Is(err, chain.ErrUnauthorized) {
+		return api.Errorf(api.CodeActUnauthorized, "%v", err)
+	}
+	return api.Errorf(api.CodeActNotAllowed, "%v", err)
 }
 
 // ended returns nil unless the operators have ended the chain.

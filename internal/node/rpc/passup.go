@@ -25,6 +25,8 @@ type upwardCall struct {
 	extra int
 	// own is nil unless the node may come to have the answer itself.
 	own *ownAnswer
+	// alone, if set, answers when no parent has given a verdict.
+	alone func() *api.Error
 	// afterEnd is the caller's after_end. forensic says that no halt or end of the chain could make the answer wrong.
 	afterEnd, forensic bool
 	// heard, if set, is told of the parent's refusal or of nil, and returns the refusal to answer with.
@@ -63,6 +65,9 @@ func (c *call) askParent(up upwardCall) *api.Error {
 		if refusal != nil && up.own != nil && up.own.isThere() {
 			c.look()
 			return up.own.give()
+		}
+		if refusal != nil && refusal.Data.Retry != api.RetryNever && up.alone != nil {
+			return up.alone()
 		}
 		if up.heard != nil {
 			refusal = up.heard(refusal)

@@ -34,7 +34,9 @@ func (n *node) Ask(ctx context.Context, params any, wait time.Duration) (any, *a
 			}
 			return answer, err
 		},
-		isWeak: func(answer any, q *question) bool { return q.othersKeepUp && isStale(answer, awaited(params)) },
+		isWeak: func(answer any, q *question) bool {
+			return q.othersKeepUp && isStale(answer, awaited(params)) || q.unprovenAbsence && q.hasSeconder
+		},
 	})
 }
 
@@ -70,7 +72,7 @@ func isStale(answer any, awaited chain.Level) bool {
 func (n *node) kept(ctx context.Context, seq uint64, top *chain.Header) (*chain.Ancestor, *api.Error) {
 	return askInTurn(ctx, n, inquiry[*chain.Ancestor]{
 		ask:    func(ctx context.Context, q *question) (*chain.Ancestor, error) { return q.kept(ctx, seq, top) },
-		isWeak: func(path *chain.Ancestor, q *question) bool { return q.hasOthers && path == nil },
+		isWeak: func(path *chain.Ancestor, _ *question) bool { return path == nil },
 	})
 }
 
@@ -103,14 +105,15 @@ func askInTurn[Answer any](ctx context.Context, n *node, i inquiry[Answer]) (non
 		q.lastResort = !slices.ContainsFunc(parents, (*parent).mayAnswer)
 		q.hasOthers = !i.isSend && !q.lastResort
 		q.othersKeepUp = !i.isSend && slices.ContainsFunc(parents, (*parent).isCurrent)
+		q.hasSeconder = q.othersKeepUp && maySecond(ctx, parents[0])
 		if i.wait > 0 {
 			q.wait = max(time.Until(until), time.Millisecond)
 		}
-		asking, stop := n.untilOvertaken(ctx, p, i.wait > 0 && !i.isSend && !q.othersKeepUp)
+		asking, stop := n.untilOvertaken(ctx, p, i.wait > 0 && !i.isSend)
 		answer, err := askOne(asking, p, q, i.ask)
 		overtaken := err != nil && asking.Err() != nil && ctx.Err() == nil
 		if stop(); overtaken {
-			parents = n.inTurn()
+			parents = append(slices.DeleteFunc(n.inTurn(), func(other *parent) bool { return other == p }), p)
 			continue
 		} else if err == nil && !i.isWeak(answer, q) {
 			return answer, nil
@@ -131,9 +134,15 @@ func askInTurn[Answer any](ctx context.Context, n *node, i inquiry[Answer]) (non
 	return none, refusal
 }
 
-// untilOvertaken lets a wait that may stay at a stale parent end once another parent is current.
-func (n *node) untilOvertaken(ctx context.Context, p *parent, staysWhileStale bool) (context.Context, context.CancelFunc) {
-	if !staysWhileStale || len(n.parents) == 1 {
+// maySecond reports whether to ask a parent what another has answered. A hub asks no hub, or those that name each other would multiply the call.
+func maySecond(ctx context.Context, p *parent) bool {
+	hops, _ := p.hopsFor(ctx) // Zero comes with a refusal, which asking then brings again.
+	return hops <= 1
+}
+
+// untilOvertaken ends a wait at a parent that lags, once another is current.
+func (n *node) untilOvertaken(ctx context.Context, p *parent, waits bool) (context.Context, context.CancelFunc) {
+	if !waits || len(n.parents) == 1 {
 		return ctx, func() {}
 	}
 	return wait.WithCondition(ctx, overtakingPoll, func() bool {

@@ -50,6 +50,8 @@ type question struct {
 	wait time.Duration
 	// hasOthers says that another parent can be asked, and othersKeepUp that this one need not wait while it is stale.
 	hasOthers, othersKeepUp bool
+	// unprovenAbsence says that the parent has shown no account or record, where it would have had to prove one. hasSeconder says that another can be asked that.
+	unprovenAbsence, hasSeconder bool
 	// lastResort says that no other parent could take the call, even if this one has not been sent it.
 	lastResort bool
 	// shownFinal is the seq that the node called final when it was asked. It may have that from a quicker parent than this one.
@@ -359,7 +361,7 @@ func (q *question) balance(ctx context.Context, p api.BalanceParams) (*api.Balan
 	case err != nil:
 		return nil, err
 	case !asked, proof == nil && answer.Balance == 0 && answer.Held == 0: // The state tree cannot show that an account is absent.
-		answer.Proof = nil
+		answer.Proof, q.unprovenAbsence = nil, asked
 		return &answer, nil
 	case proof == nil:
 		return nil, lief("the balance has no proof")
@@ -393,7 +395,7 @@ func (q *question) records(ctx context.Context, p api.RecordsParams) (*api.Recor
 	case err != nil:
 		return nil, err
 	case !asked, len(answer.Records) == 0:
-		answer.Proof = nil
+		answer.Proof, q.unprovenAbsence = nil, asked
 		return &answer, nil
 	case answer.Proof == nil || len(p.Keys) != 1:
 		return nil, lief("the record has no proof")

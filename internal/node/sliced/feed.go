@@ -39,7 +39,7 @@ func (n *node) follow(ctx context.Context, p *parent) {
 	for pause := firstPause; ctx.Err() == nil; pause = min(2*pause, longestPause) {
 		began := time.Now()
 		err := n.takeFeed(ctx, p)
-		if ctx.Err() != nil {
+		if ctx.Err() != nil || n.store.Err() != nil { // That stops the node, and is no parent's fault.
 			return
 		}
 		if _, refused := errors.AsType[*api.Error](err); !refused && !errors.Is(err, errGap) && !errors.Is(err, replica.ErrUnprovenSnapshot) {
@@ -225,7 +225,8 @@ func (f *feed) hear(s *slicefeed.Status) error {
 		}
 		f.proven = s.Head
 	}
-	if f.parent.distance.hear(f.now(), s); s.Age < laggingAge {
+	trails := s.Head.Seq+uint64(laggingAge/chain.PartialInterval) < f.writer.Locked().Header.Seq // whatever it says of itself
+	if f.parent.distance.hear(f.now(), s); s.Age < laggingAge && !trails {
 		f.parent.keptUp.Note()
 	}
 	f.freshness.Heard(f.now(), f.link, tree.Status{Clock: s.Clock, Echo: s.Echo, Age: s.Age, Head: s.Head, Lane: s.Lane})

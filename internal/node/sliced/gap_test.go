@@ -16,6 +16,7 @@ import (
 	"kestrel/internal/node/slicefeed"
 	"kestrel/internal/state/replica"
 	"kestrel/internal/state/slicing"
+	"kestrel/internal/state/store"
 	"kestrel/internal/transport"
 	"kestrel/internal/wait"
 )
@@ -123,5 +124,19 @@ func TestAFalseConflictMakesNoGap(t *testing.T) {
 		if err := n.offered(start); !errors.As(err, new(lie)) {
 			f.Fatalf("got %v, and want a lie", err)
 		}
+	})
+}
+
+func TestAHubThatWasOutOfReachIsAskedForThePathAcrossAGap(t *testing.T) {
+	test(t, func(f *fixture) {
+		hub := f.start(nil, keeper).current()
+		n := f.start(func(c *Config) { c.Parents = []string{hub.URL, f.Nodes[1].URL} }, keeper).current()
+		f.Nodes[1].SetHealth(true, true)
+		hub.stop()
+		_ = n.call(api.MethodPayment, api.PaymentParams{ID: f.sell()}, nil) // It is only to make a dial fail.
+		time.Sleep(20 * time.Second)
+		hub.config.Disk = new(store.Memory)
+		hub.run()
+		n.current()
 	})
 }

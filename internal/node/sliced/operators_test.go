@@ -27,6 +27,11 @@ func (f *fixture) claiming(act *chain.Act) string {
 			child.SendBinary(nil, act.Append(chain.AppendCount([]byte{kindSuccession}, 1)))
 		}
 	})
+	return f.serveHTTP(routes)
+}
+
+// serveHTTP returns the URL of a new server.
+func (f *fixture) serveHTTP(routes http.Handler) string {
 	listener, server := must(f.net.Listen("127.0.0.1:0")), &http.Server{Handler: routes, ReadHeaderTimeout: time.Minute}
 	f.Cleanup(func() { _ = server.Close() })
 	go func() { _ = server.Serve(listener) }() // It ends with the test.

@@ -26,7 +26,7 @@ const (
 // A parent outlasts its connections.
 type parent struct {
 	dialler
-	// heard is when its feed last said anything. fed leaves out what may come before a refusal, and keptUp is when it last called itself current.
+	// heard is when its feed last said anything. fed leaves out what may come before a refusal, and keptUp is when it last seemed current.
 	heard, fed, keptUp limit.LastSeen
 	// lied is when it was last caught.
 	lied     limit.LastSeen

@@ -241,3 +241,16 @@ func TestANodeWithoutParentsShowsThatAsAReadNodeWould(t *testing.T) {
 		}
 	})
 }
+
+func TestAWaitLeavesAParentThatOnlyCallsItselfCurrent(t *testing.T) {
+	test(t, func(f *fixture) {
+		n := f.start(nil, keeper).current()
+		first, _ := n.witness()
+		first.Trail(time.Minute)
+		began, answer := time.Now(), api.Payment{}
+		err := n.call(api.MethodPayment, api.PaymentParams{ID: f.execute(f.purchase(shopper, stranger))[0], Wait: chain.Final, TimeoutMS: 10_000}, &answer)
+		if err != nil || answer.State != api.StateFinal || time.Since(began) > waitSlack {
+			f.Fatalf("after %v it is %q: %v", time.Since(began), answer.State, err)
+		}
+	})
+}

@@ -1,0 +1,5 @@
+//go:build !race
+
+package sliced
+
+const raced = false
