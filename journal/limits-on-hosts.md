@@ -1,6 +1,6 @@
 # Overloads and halts on hosts
 
-> Area: load. What the rules for held payments and lagging lanes do at full size.
+> Area: speed. What the rules for held payments and lagging lanes do at full size.
 
 ## The questions
 
