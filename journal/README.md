@@ -187,6 +187,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: co
 - [Links measured by lateness](lateness.md). Links are measured by how late sub-blocks arrive. That replaced those rules.
 - [The ledger on all cores, with only the money in order](ledger-side-by-side.md). Look-ups, trials of payments and the state root run on all cores. Only the money moves in order.
 - [Limits of scale](limits-of-scale.md). Estimates, from 0.1's costs, for a million payments a second and for 100 validators.
+- [Overloads and halts on hosts](limits-on-hosts.md). What the rules for held payments and lagging lanes do at full size.
 - [Validators that limp](limping-validators.md). A validator measures its own stalls, and the others route around it. A deposed proposer does not succeed itself.
 - [What a live validator spends beside the ledger](live-cost.md). Profiles of 40 validators on hosts: three small gains, what was not worth building, and why 17 µs is still out of reach.
 - [Can a node have its reserve without a setting?](memory-for-a-rush.md). The reserve stays a setting, since taking it once a rush has begun does harm. Both were built.
@@ -232,6 +233,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: co
 - [Checking histories side by side](checking-side-by-side.md). A check of millions of refusals, several times as quick.
 - [A checker that neither flakes nor flatters](checking.md). A checker that neither flakes nor flatters.
 - [Wrong clocks and reboots on real processes](clock-and-reboot-faults.md). Wrong clocks and rebooted hosts in `bench`, and why a wrong clock excuses nothing.
+- [Comparing a sliced node with a full one](comparing-a-sliced-node.md). A seeded test asks both every question, through revocations, moves, gaps, a fork and an end. It found two bugs.
 - [An archive that verifies must be the one just taken, and whole](damaged-archives.md). What `verify` did with each kind of damage to a data folder.
 - [A devnet's ports and processes](devnet-processes.md). Ports and processes that leave nothing behind.
 - [A review of acts, epochs, clocks and bad links](earlier-audits.md). What the audit found before 0.1.0, on one machine and on 40.

@@ -247,6 +247,8 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [A read node gave up its seed for an hour, if one dial led to itself](seed-that-led-to-itself.md).
 - [Three settings did not do what they said](settings-as-people-type-them.md).
 - [A sliced node judged a parent only by its feed](sliced-node-judged-a-parent-by-its-feed.md).
+- [A sliced node stayed stale beside a hub that had come back](sliced-node-never-crossed-a-gap.md).
+- [A sliced node without a parent could not be shown the chain's end](sliced-node-without-parents-refused-the-end.md).
 - [A slow snapshot kept a read node from its honest seed](slow-snapshot-keeps-node-from-honest-seed.md).
 - [A read node on a thin link began its snapshot afresh for ever](slow-snapshot-never-ends.md).
 - [A read node kept interrupting the only snapshot that could help it](small-gap-interrupts-snapshot.md).
@@ -372,6 +374,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [A new key, or a restart without a silent validator, removed the last holder of the history](silent-or-rekeyed-holder-is-removed.md).
 - [A silent seed held up the backfill](silent-seed-holds-up-the-backfill.md).
 - [A validator reported nothing missing while it lacked the hashes of skipped blocks](skipped-hashes-are-not-missing.md).
+- [A sliced node blamed its parents for its own disk](sliced-node-blamed-parents-for-its-disk.md).
 - [Archives that were slow to sync stopped all pruning](slow-archives-stop-all-pruning.md).
 - [An archive with two slow seeds never got its history](slow-seeds-never-fill-an-archive.md).
 - [A validator that loaded a snapshot pruned what no archive held](snapshot-lets-pruning-outrun-the-archive.md).
@@ -434,6 +437,8 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - **Open:** [ethers failed a transfer that executed, and waited on for one that was dropped](ethers-fails-a-transfer-that-executes.md).
 - **Open:** [An ended node tells a revoked or expired key to retry](known-ended-node-says-behind-to-a-dead-key.md).
 - **Open:** [An Ethereum library times out, and its transfer then executes](known-library-times-out-before-its-transfer.md).
+- **Open:** [A sliced node can miss a cancellation from before a request could be paid](known-sliced-node-misses-an-early-cancellation.md).
+- **Open:** [One parent could make a sliced node deny an account or a record](one-parent-could-deny-an-account.md).
 - **Open:** [An undone receipt was not called revoked if its side had reached the restart's epoch](undone-receipt-of-the-restarts-epoch-is-not-revoked.md).
 - [A lagging node denied a new key for good](a-lagging-node-denied-a-new-key.md).
 - [A node with a short history hid a decline](a-new-node-hid-a-decline.md).
@@ -527,6 +532,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [A paid purchase that was sent again was refused instead of getting its receipt](resent-paid-purchase-is-refused.md).
 - [The runbook set `join` twice](runbook-sets-join-twice.md).
 - [A sliced node ended a login's stream, and understated a revocation](sliced-logins-and-revocations.md).
+- [A sliced node kept asking a parent that only called itself current](sliced-node-believed-a-parent-that-trailed.md).
 - [A sliced node called a send refused, and it executed](sliced-node-calls-a-send-refused.md).
 - [A sliced node refused two calls that a shop needs, and told a stranger its members](sliced-node-could-not-serve-a-shops-calls.md).
 - [A sliced node went on after a fork, and let a parent overrule the chain's end](sliced-node-ignored-a-fork-and-an-end.md).
@@ -913,6 +919,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 
 - **Open:** [An expired key read an ended chain for ever](expired-key-reads-an-ended-chain.md).
 - **Open:** [Many addresses with a few connections each fill a node](known-many-addresses-fill-a-node.md).
+- **Open:** [The start of a feed confirms a guess of another home's members](known-roster-confirms-a-neighbours-members.md).
 - **Open:** [Many addresses crowd out a proxy that has no token](known-strangers-crowd-out-a-proxy.md).
 - **Open:** [An upstream can invent a refusal](known-upstream-invents-a-refusal.md).
 - **Open:** [One seed could take every split of a gap, and hide the blocks under a hole](one-seed-takes-every-split.md).
@@ -950,6 +957,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [After one burst over its rate, a source's batches hung for minutes](one-burst-freezes-a-token-for-minutes.md).
 - [One caller could crowd a sliced node's tills out](one-caller-crowded-a-sliced-node-out.md).
 - [One caller took all of an index's balances](one-caller-takes-every-balance.md).
+- [One caller took a sliced node beyond the size in the manual](one-caller-took-a-sliced-node-beyond-its-size.md).
 - [One client kept the index from answering anybody, and filled its memory](one-client-stops-the-index-answering.md).
 - [One client took all the accounts that a node would follow](one-client-takes-all-followed-accounts.md).
 - [One shop's token could stop the index for all](one-shop-stops-the-index.md).
