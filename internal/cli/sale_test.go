@@ -109,6 +109,7 @@ func TestAProvisionalReleaseAllowsNoNewRequest(t *testing.T) {
 			text = regexp.MustCompile(`"released": ?"0"`).ReplaceAllString(text, `"released":"1000000"`)
 		}
 		w.Header().Set("Content-Type", "application/json")
+		w.WriteHeader(answer.Code) // A starved index says that it is behind.
 		_, _ = io.WriteString(w, text)
 	}))
 	defer hasty.Close()
