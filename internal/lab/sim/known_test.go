@@ -189,6 +189,11 @@ func TestWhatBrakingCannotHelpGetsHardlyAPaymentRefused(t *testing.T) {
 	}
 }
 
+func TestKnownIssueRoutesThatJumpByAFifthOfASecondDropPayments(t *testing.T) {
+	missesOf := amongFive(t, func(h *host, _ []*host) { h.delay = 200 * ms })
+	expectInSomeSeed(t, "accepted payments are dropped", func(seed uint64) bool { return missesOf(seed)[Dropped] > 0 })
+}
+
 func TestKnownIssueALaneOnAThinLinkRefusesABurstThatFits(t *testing.T) {
 	if testing.Short() || raceDetector {
 		t.Skip("it simulates a busy network")
