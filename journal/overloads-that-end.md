@@ -1,8 +1,8 @@
-# Overloads that drop nothing, and end with their cause
+# Overloads: the untraced drops, the seals' pace, and deadlines
 
-> Area: speed. No thread of a lower priority; the chain waits for those that a seal needs; far proposers keep their term.
+> Area: speed. No thread of a lower priority; the chain waits for those that a seal needs; far proposers keep their term; each held payment has a deadline.
 
-Admission keeps its design. Each rule was landed alone. The scorecard is that of the 19 small kinds of run under load, against 40 seeds of e9fd2e4a.
+Admission keeps its design. The scorecard is that of the 19 small kinds of run under load, against the same seeds of e9fd2e4a. It was run after the second rule, and after the third and fourth together. No kind at full load was run, and the simulator has no priorities.
 
 ## The untraced drops
 
@@ -78,3 +78,28 @@ What [was wrong](bugs/one-long-wait-refused-all.md) is that one payment's deadli
 
 We inferred that on a full link the held all get in as the brake lets go, and that the limit stops being cautious too soon. So links keep the old rule. The middle column is the commit "give each held payment a deadline of its own", and the next took it back for links.
 With the middle column, none of the scorecard's 103 rows was worse at 20 seeds, and 18 of 380 runs had a miss, against 20. `flood-uneven` had no needless refusal, against 3 of 20, and an eighth fewer refusals after a wait.
+
+## What is left
+
+Four validators with one core each and no IFMA carried 27,000 to 52,000 a second, and got 90,000 for 9 s, on a quiet machine at 81e521f3. None of the six runs is left out.
+
+    VALIDATORS='0 1 2 3' READERS='4-5 6-7' LOADS='8-15 16-23 24-31' scripts/overload --rate 5000 --surges 2s-11s=90000 --duration 17s --tap-percent 0 --patience 6s --go-client-percent 10
+
+| | the load's wallets alone | with a tenth by the Go client | aim |
+|---|---|---|---|
+| accepted sends that were dropped | 0 / 0 / 0 | 0 / 0 / 0 | 0 |
+| late verdicts | 0 / **10,855** / 0 | 0 / 0 / 0 | 0 |
+| the slowest verdict, ms | 1,488 / 1,861 / 1,294 | 1,383 / 1,188 / 1,093 | 1,500 |
+| the worst 3 s of the rush against the best, % | 81 / 90 / 87 | 81 / 79 / 78 | 85 |
+| most unsealed blocks | 1 / 1 / 2 | 1 / 1 / 1 | 3 |
+| 'paid' 3 to 6 s after the rush: median, ms | 419 / 141 / 140 | 188 / 225 / 145 | |
+| its p99 | never / 395 / 506 | never | as before it |
+| `cut_off` from a validator that trailed | **15,021** / 0 / 0 | 0 | 0 |
+| sends without any reply | 0 | 873 / 2,121 / 2,374 | 0 |
+
+**So an overload does not end within 3 s.** The refused purchases come back for their whole life, and the chain still carried 27,000 to 50,000 a second then, for 5,000 new ones. The same holds after a power cut, and we changed nothing there.
+The sends without a reply are all in runs with the Go client, which gives a connection up after 1.5 s of silence. We did not confirm that as the cause. Three runs of seven validators had 720 to 2,604 before these rules, and 607 to 1,418 after.
+We did not trace the late verdicts. A check's "an acceptance got no verdict", which a tester had seen in an overload, did not show in what we read of any run.
+
+The first refusals [still wait for half a second](bugs/known-refusals-wait-half-a-second.md). A longer route needs that whole hold, and looks the same at first.
+We did not make the brake depend on the payments in flight: a link that statuses alone fill has few of those too, and the refusals that it was meant to end had another cause.
