@@ -147,7 +147,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: co
 - **Open:** [Lag holds a payment](lag-holds-a-payment.md). A node denies a payment only by a state that is provably no older than the send. No payment waits for two handovers, and a thin region keeps its stream.
 - **Open:** [Mending the brakes](mending-the-brakes.md). Crowds after a halt or a rush are spread and paced. Small MTUs and floods of questions get fewer payments refused. For longer routes and slow syncs that is unproven.
 - **Open:** [No node stays behind: the tables before and after](no-node-stays-behind.md). Forty validators on shared hosts, in three sittings. Retail keeps 300 ms at 100,000 a second where no host loses much over a third of its time, and not at 150,000.
-- **Open:** [Overloads that drop nothing, and end with their cause](overloads-that-end.md). No thread of a lower priority; the chain waits for those that a seal needs; far proposers keep their term.
+- **Open:** [Overloads: the untraced drops, the seals' pace, and deadlines](overloads-that-end.md). No thread of a lower priority; the chain waits for those that a seal needs; far proposers keep their term; each held payment has a deadline.
 - **Open:** [Refusals and lost replies on slow hosts](refusals-on-slow-hosts.md). A slow validator's own backlog does not shut its window. A wallet hears of a forwarded send before it gives its node up.
 - **Open:** [A validator that is too slow follows by receipts](shedding-signatures.md). A slow validator sheds the sub-blocks and stays one lock behind; answers are decoded side by side; snapshots go by payments.
 - **Open:** [What stolen time did on hosts, and what it did not](stolen-hosts.md). Why cards collapsed on hosts; choosing a successor by how fast it follows; short steps for a slow loop.
