@@ -23,8 +23,16 @@ type readIndex struct {
 	// levelAt is that moment on the steady clock, as of the last update.
 	// It goes by when their statuses arrived. knownAt goes by when those can first have been sent, so no queue or pause can make it too late.
 	levelAt, knownAt time.Duration
+	// unshown has later values of knownAt, the oldest first. Sends are judged by what is shown, and a proposer hides its latest partial blocks.
+	unshown []datedHead
 	// aheadAt is a moment by which a majority of peers had a lock beyond ours that was not yet overdue, or 0.
 	aheadAt time.Duration
+}
+
+// A datedHead says that the chain up to a seq has all that was locked at a moment.
+type datedHead struct {
+	seq uint64
+	at  time.Duration
 }
 
 type peerClaims struct {
@@ -83,7 +91,17 @@ func (r *readIndex) update(log *chainlog.Log) {
 	slices.Sort(heard)
 	slices.Sort(sent)
 	majority := len(heard) - log.Network.Quorum()
-	r.levelAt, r.knownAt, r.aheadAt = heard[majority], sent[majority], r.dateOthersLocks(log)
+	r.levelAt, r.aheadAt = heard[majority], r.dateOthersLocks(log)
+	r.knowOnceShown(datedHead{log.Head().Seq, sent[majority]}, log.Replica.Tip(chain.Provisional).Seq)
+}
+
+// knowOnceShown moves knownAt to the date of the latest head that has been shown. A revocation spares what is locked, so seqs are enough.
+func (r *readIndex) knowOnceShown(head datedHead, shown uint64) {
+	r.unshown = append(slices.DeleteFunc(r.unshown, func(h datedHead) bool { return h.seq >= head.seq }), head)
+	for len(r.unshown) > 0 && r.unshown[0].seq <= shown {
+		r.knownAt = r.unshown[0].at
+		r.unshown = slices.Delete(r.unshown, 0, 1)
+	}
 }
 
 // dateOthersLocks finds aheadAt. Each partial block is due at least a beat after its parent, so their seqs date the locks that we lack.

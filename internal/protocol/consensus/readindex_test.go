@@ -3,6 +3,8 @@ package consensus
 import (
 	"testing"
 	"time"
+
+	"kestrel/internal/protocol/admission"
 )
 
 // Statuses that have waited in a queue arrive late, and say nothing of what was locked meanwhile.
@@ -30,4 +32,24 @@ func TestAValidatorHasAllThatWasLockedWhenItSaysThatItKnows(t *testing.T) {
 	}
 	run(2 * time.Second)
 	c.expect(c.now-n.View().KnownAt <= time.Second, "behind a queue it knows the chain only as of %v", n.View().KnownAt)
+}
+
+// A proposer shows its own partial block only once it has another's vote, and sends are judged by what it shows.
+// Here one peer locks at once but is heard late, and the other is heard at once but votes late.
+func TestAProposerShowsAllThatWasLockedWhenItSaysThatItKnows(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	n := c.proposerAfter(1)
+	far, slow := c.others(n)[0], c.others(n)[1]
+	far.delay, slow.syncTime = 200*time.Millisecond, 250*time.Millisecond
+	lockedAt, hidALock := map[time.Duration]uint64{}, false
+	for end := c.now + 4*time.Second; c.now < end; {
+		c.step()
+		lockedAt[c.now] = max(n.locked().Seq, far.locked().Seq, slow.locked().Seq)
+		hidALock = hidALock || n.shown() < lockedAt[c.now] && n.head().Seq >= lockedAt[c.now]
+		known := n.View().KnownAt
+		c.expect(n.shown() >= lockedAt[known-known%tick], "it knows the chain as of %v, and does not show partial block %d", known, lockedAt[known-known%tick])
+		c.expect(c.now-known < admission.LongestHold, "it knows the chain only as of %v", known)
+	}
+	c.expect(hidALock, "it never had a lock that it did not show")
 }

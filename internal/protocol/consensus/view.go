@@ -49,7 +49,7 @@ type View struct {
 	ClockRunning, ClockTried bool
 	// FreshUntil is when the shown chain becomes stale, unless it grows.
 	FreshUntil time.Duration
-	// KnownAt is a moment such that the validator provably has all that any node had locked by then, or 0.
+	// KnownAt is a moment such that the validator provably shows all that any node had locked by then, or 0.
 	KnownAt time.Duration
 	// AcceptUntil is when the lane starts refusing, unless the chain grows.
 	AcceptUntil time.Duration
