@@ -110,12 +110,14 @@ export function checkSaved(purchase: Purchase): void {
   if (purchase_id && purchase_id !== purchaseId(purchase)) throw new AlteredError(purchase_id);
 }
 
-const saltBytes = (salt: Hex) => bytes8(`${salt}`.endsWith(DETAILS_MARK) ? salt.slice(0, -DETAILS_MARK.length) : salt);
+/** Takes the mark off the salt of a saved purchase. */
+export const bareSalt = (salt: Hex): Hex =>
+  `${salt}`.endsWith(DETAILS_MARK) ? (salt.slice(0, -DETAILS_MARK.length) as Hex) : salt;
 
 /** Encodes every field but the payer, and so checks each. */
 export function encodeTerms(terms: Omit<Terms, "payer">): Uint8Array {
   const { payee, amount, expiry, salt, refunds, details } = terms;
-  const fixed = join(bytes20(payee), millionths(amount), u32(expiry), (details ? saltBytes : bytes8)(salt));
+  const fixed = join(bytes20(payee), millionths(amount), u32(expiry), bytes8(details ? bareSalt(salt) : salt));
   if (refunds !== undefined && !isReserved(salt)) {
     throw new MalformedError("a refund's salt must begin with four zero bytes");
   }

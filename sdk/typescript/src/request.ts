@@ -5,7 +5,7 @@ import { Tag, bytes20, bytes32, bytes8, flag, fromHex, hash, join, millionths, t
 import { AlteredError, MalformedError } from "./errors.js";
 import { Fields, encodeParts, parseParts, sumOf } from "./parts.js";
 import { totalOf } from "./postings.js";
-import { checkPayee, encodeTerms, isReserved, marksRequest, purchaseId, savable } from "./purchase.js";
+import { checkPayee, encodeTerms, isReserved, bareSalt, marksRequest, purchaseId, savable } from "./purchase.js";
 import { checkHoldMs, encodeNonce, saleOf, withSale } from "./sale.js";
 
 /** The versions of the URI that brought the options, and the nonce. */
@@ -194,7 +194,7 @@ export function purchaseOf(request: PaymentRequest, payer: Hex, attempt: Attempt
 
 /** Undoes `purchaseOf`, if the purchase is an attempt at a request that is paid once. */
 export function requestOf(purchase: Purchase): PaymentRequest | undefined {
-  const { chain_id, payee, reference, salt } = purchase;
+  const [{ chain_id, payee, reference }, salt] = [purchase, bareSalt(purchase.salt)];
   if (!marksRequest(salt) || !["sale", "hold", undefined].includes(purchase.details?.kind)) return undefined;
   const { parts, hold_until, nonce, request: added } = saleOf(purchase);
   const terms = new Fields(added ? fromHex(added) : new Uint8Array(21));
@@ -217,7 +217,7 @@ export function requestOf(purchase: Purchase): PaymentRequest | undefined {
     parts,
     hold_seconds,
   });
-  const made = { ...purchase, id: purchaseId(purchase) };
+  const made = { ...purchase, salt, id: purchaseId(purchase) };
   return attemptsRequest(made, request) ? request : undefined;
 }
 
