@@ -21,7 +21,7 @@ type drawnAttempt struct {
 	Purchase
 	// until is an uptime by which it has expired.
 	until time.Duration
-	// taken says that a call has begun to pay it.
+	// taken says that a call has begun to pay it, or a later attempt.
 	taken bool
 }
 
@@ -43,6 +43,18 @@ func (d *drawnAttempts) find(key chain.RecordKey) (_ Purchase, found bool) {
 	defer d.mu.Unlock()
 	drawn, found := d.latest[key]
 	return drawn.Purchase, found
+}
+
+// outdate notes an attempt that a call has drawn for itself, and that may thus follow the latest one's decline.
+func (d *drawnAttempts) outdate(later *Purchase) {
+	if key, fenced := later.FenceKey(); fenced {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		if drawn, found := d.latest[key]; found {
+			drawn.taken = true
+			d.latest[key] = drawn
+		}
+	}
 }
 
 // take reports whether the purchase was drawn here, and no call has paid it before.

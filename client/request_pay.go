@@ -217,6 +217,7 @@ func (r *requestPayment) pay(ctx context.Context) (Receipt, error) {
 			return receipt, err
 		}
 	}
+	r.nodes.drawn.outdate(&purchase)
 	if r.skipped = 0; r.OnAttempt != nil {
 		r.OnAttempt(purchase)
 	}

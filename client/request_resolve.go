@@ -13,7 +13,7 @@ import (
 // Its results are those of [Client.PayRequest], so a receipt is that of another attempt by the same account. If the request is open,
 // and the failure does not rule out the account's other attempts, that is an *[UndecidedError].
 // So is a decline that may be old, since a later attempt may be on its way. It is known to be new only if the attempt names a fence, is this client's
-// latest from [Client.PurchaseFor] or a card, and was paid for the first time. So the first decline at a brief request for a fixed amount is undecided,
+// latest from [Client.PurchaseFor] or a card, and a lane accepted it from the first call to pay it. So the first decline at a brief request for a fixed amount is undecided,
 // and a second tap decides, as [Client.CancelPayment] does.
 //
 // It returns the failure as it is if that leaves the attempt itself open, or if the purchase is no attempt at a request that is paid once.
@@ -55,7 +55,7 @@ func hasSignedAlready(key Signer) bool {
 func (c *Client) resolve(ctx context.Context, attempt Purchase, level chain.Level, failure error, seq uint64) (Receipt, error) {
 	request, ok := requestOf(attempt)
 	decline, declined := errors.AsType[*DeclinedError](failure)
-	if !ok || verdictOn(failure).Why == "" || declined && decline.isNews && decline.Receipt.PutsUpFence() {
+	if !ok || verdictOn(failure).Why == "" {
 		return Receipt{}, failure
 	}
 	r := requestResolver{Client: c, request: request, payer: attempt.Payer, level: level}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -135,6 +136,80 @@ func TestAnOldDeclineIsNoAnswerAboutAnOpenRequest(t *testing.T) {
 	})
 }
 
+// accepting returns a way to the first node that calls every send accepted.
+func accepting(f *fixture) string {
+	return f.altering(api.MethodSend, func(result any) any {
+		result.(map[string]any)["acceptance"] = api.Acceptance{LastSlot: chain.SlotAt(time.Now()) + 2}
+		return result
+	})
+}
+
+// Somebody else has sent the wallet's attempt, and a later one has followed its decline.
+func TestAnAttemptThatAnotherSentIsNoNewsToItsWallet(t *testing.T) {
+	failingOnce := func(f *fixture) string {
+		var failed atomic.Bool
+		return f.altering(api.MethodSend, func(result any) any {
+			if failed.Swap(true) {
+				return result
+			}
+			return api.Errorf(api.CodeInternal, "")
+		})
+	}
+	for name, c := range map[string]struct {
+		node       func(*fixture) string
+		sameWallet bool
+		sent       bool
+	}{
+		"a send fails, and another device's attempt is on its way": {node: failingOnce},
+		"a lane accepts it, and another device has paid":           {node: accepting, sent: true},
+		"a lane accepts it, and the wallet's next is on its way":   {node: accepting, sameWallet: true},
+	} {
+		memnet.Run(t, name, func(t *testing.T) {
+			f := startForgetful(t, 1000, rpc.Limits{})
+			link, key, other := f.sell(client.Sale{Amount: chaintest.Funds + 1, Lifetime: day}), f.AccountKeys[0], f.Client
+			f.connectTo(c.node(f))
+			first := f.signedAt(link)
+			equal(t, errorOf(other.Relay(f.ctx, first, chain.Final)) != nil, true)
+			wallet := f.Client
+			f.Client = other
+			f.topUp()
+			if c.sameWallet {
+				other = wallet
+			}
+			ctx, cancel := context.WithCancel(f.ctx)
+			defer cancel()
+			var later client.Purchase
+			_, err := other.PayRequest(ctx, key, link, client.PayOptions{OnAttempt: func(attempt client.Purchase) {
+				if later = attempt; !c.sent {
+					cancel()
+				}
+			}})
+			equal(t, err == nil, c.sent)
+			if _, err = wallet.Relay(f.ctx, first, chain.Final); client.SafeToPayAfresh(err) || c.sent && err != nil {
+				t.Errorf("got %v", err)
+			}
+			must(t, errorOf(f.Pay(f.ctx, key, later, chain.Final)))
+		})
+	}
+}
+
+func TestATrackedDeclineIsSafeOnlyOnceItsRequestWasAskedAbout(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := startForgetful(t, 1000, rpc.Limits{})
+		link := f.sell(client.Sale{Amount: chaintest.Funds + 1, Lifetime: day})
+		attempt := f.signedAt(link).Purchase
+		var no error
+		for _, err := range f.Track(f.ctx, f.AccountKeys[0], attempt) {
+			no = err
+		}
+		equal(t, client.SafeToPayAfresh(no), false)
+		equal(t, client.SafeToPayAfresh(errorOf(f.ResolveAttempt(f.ctx, attempt, chain.Final, no))), true)
+		f.topUp()
+		must(t, errorOf(f.payRequest(0, link, 0)))
+		must(t, errorOf(f.ResolveAttempt(f.ctx, attempt, chain.Final, no)))
+	})
+}
+
 // callingOpen alters the answers about requests, and no others.
 func callingOpen(result any) any {
 	return map[string]any{"state": api.StatePending, "as_of": result.(map[string]any)["as_of"]}
@@ -230,6 +305,22 @@ func TestKnownIssueAnExpiredAttemptsIDPassesForAPlainPurchases(t *testing.T) {
 		unsent := f.signedAt(link).Purchase
 		must(t, errorOf(f.payRequest(0, link, 0)))
 		knownissue.Expect(t, "it is safe to pay afresh", client.SafeToPayAfresh(errorOf(f.Await(f.ctx, unsent.ID(), chain.Final))))
+	})
+}
+
+func TestKnownIssueANodeCanPassOffTheDeclineOfAnAttemptThatAnotherSent(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := startForgetful(t, 1000, rpc.Limits{})
+		link, other := f.sell(client.Sale{Amount: chaintest.Funds + 1, Lifetime: day}), f.Client
+		f.connectTo(accepting(f))
+		first, wallet := f.signedAt(link), f.Client
+		f.Client = other
+		equal(t, errorOf(f.Relay(f.ctx, first, chain.Final)) != nil, true)
+		f.topUp()
+		later := f.signedAt(link)
+		_, err := wallet.Relay(f.ctx, first, chain.Final)
+		must(t, errorOf(f.Relay(f.ctx, later, chain.Final)))
+		knownissue.Expect(t, "it is safe to pay afresh", client.SafeToPayAfresh(err))
 	})
 }
 

@@ -42,7 +42,7 @@ func ofAttempt(purchase chain.Purchase, err error) error {
 	if _, marked := errors.AsType[unresolved](err); marked || !neverExecutes(err) {
 		return err
 	} else if decline, ok := errors.AsType[*DeclinedError](err); ok {
-		if purchase = decline.Receipt.Purchase; decline.isNews && decline.Receipt.PutsUpFence() || decline.Receipt.Reason == chain.RequestCancelled {
+		if purchase = decline.Receipt.Purchase; decline.Receipt.Reason == chain.RequestCancelled {
 			return err
 		}
 	}

@@ -9,7 +9,7 @@
 **Cause.** Only a payment's own questions went on to other nodes, and only in their first lap. The rule was not in the code that all operations share.
 
 **Fix.** It is there now, in Go and TypeScript. A question ends once every node has said `never`, or once that has come round again and the others are out of reach. A read ends after two nodes.
-A decline that is the call's own and puts up a fence asks nothing more. The Java till never gave up at a `never`.
+A decline that was the call's own and put up a fence asked nothing more, which [was a mistake](a-detour-made-an-old-decline-news.md). The Java till never gave up at a `never`.
 An act that one lane refuses still ends there: offering it to each lane in turn would find the most lenient one.
 
 The same test found two more. A node that kept saying `pending` held `Await` until the purchase's expiry, and for an Ethereum transfer for ever. Now another node is asked every 3 s beside the wait, which moves there if that claims a receipt.

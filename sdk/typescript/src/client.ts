@@ -478,8 +478,8 @@ export class Client {
    * does, so a receipt is that of another attempt by the same account. If the request is open, and the failure does not
    * rule out the account's other attempts, it throws an UndecidedError. It also does for a decline that may be old, since
    * a later attempt may be on its way. It is known to be new only if the attempt names a fence, is this client's latest
-   * from `purchaseFor` or a card, and was paid for the first time. So the first decline at a brief request for a fixed
-   * amount is undecided, and a second tap decides, as `cancelPayment` does.
+   * from `purchaseFor` or a card, and a lane accepted it from the first call to pay it. So the first decline at a brief
+   * request for a fixed amount is undecided, and a second tap decides, as `cancelPayment` does.
    *
    * It throws the failure as it is if that leaves the attempt itself open, or if the purchase is no attempt at a request that is paid once.
    */

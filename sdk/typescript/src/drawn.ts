@@ -30,9 +30,14 @@ export class DrawnAttempts {
     return this.#unpaid.delete(id);
   }
 
-  #drop(key: Hex): void {
+  /** Notes an attempt that a call has drawn for itself, and that may thus follow the latest one's decline. */
+  outdate(key: Hex): void {
     const drawn = this.#latest.get(key);
     if (drawn) this.#unpaid.delete(drawn.id);
+  }
+
+  #drop(key: Hex): void {
+    this.outdate(key);
     this.#latest.delete(key);
   }
 }

@@ -98,8 +98,10 @@ export class Pursuit {
   #leftLane: number | undefined;
   /** Set while the questions go to a nearer read node than the latest send did. */
   #askingNearby: Link | undefined;
-  /** This client has drawn the attempt, and no call has paid it before. */
+  /** This client has drawn the attempt, and no call has paid it or a later one. */
   readonly #own: boolean;
+  /** A lane has accepted one of this call's sends. */
+  #wasAccepted = false;
   readonly #nearby = new Nearby();
   readonly #hedger: Hedger;
   readonly #denials = new Denials();
@@ -193,10 +195,11 @@ export class Pursuit {
 
   /**
    * Whether a decline came after the attempt was drawn, and before any other call could have heard of it.
-   * A lane that answers a first send with a receipt has had the attempt from somebody else.
+   * Only an acceptance shows that: a lane that answers with a receipt may have had the attempt from somebody else,
+   * even after a send that went unanswered.
    */
   get #isNews(): boolean {
-    return this.#own && (!!this.#sent || (this.#lane !== undefined && this.#detours > 0));
+    return this.#own && this.#wasAccepted;
   }
 
   /** Whether the receipt is that of a refund which another has overtaken, or before version 5 that of a rival with its id. */
@@ -438,6 +441,7 @@ export class Pursuit {
     try {
       const watched = Array.isArray(key) || !mayPrompt(key) ? link : undefined; // A hedge would cost a prompt.
       this.#sent = (await this.#hedger.wait("acceptance", send(), watched)).acceptance;
+      this.#wasAccepted ||= !!this.#sent;
       if (this.#sent) this.#hedger.accepted();
       this.#denials.weigh(this.id);
       const glance = this.#stay.hadReceipt ? undefined : reader?.glance; // It may be the one that replays an old receipt.

@@ -130,7 +130,7 @@ export interface RequestCalls extends ResolverCalls {
   time(): number;
   timekeeper: Pick<Timekeeper, "beginProof" | "awaitProof">;
   noteFinal(seq: number): void;
-  nodes: Pick<Nodes, "advisor" | "ahead" | "logins" | "patienceMs">;
+  nodes: Pick<Nodes, "advisor" | "ahead" | "drawn" | "logins" | "patienceMs">;
 }
 
 /**
@@ -239,6 +239,7 @@ export class RequestPayment {
     const paid = this.#skipped && !earlier && (await this.#resolver.askSoFar(purchase, this.#skipped));
     if (paid) return paid;
     this.#skipped = 0;
+    if (this.fence) this.calls.nodes.drawn.outdate(requestFenceKey(this.request, this.#payer));
     await this.options.onAttempt?.(purchase);
     try {
       return await this.#follow(pursuit);

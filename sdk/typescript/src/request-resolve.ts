@@ -1,7 +1,6 @@
 // Turning the fate of an attempt into an answer about its request. It follows the Go client's request_resolve.go.
 
 import type { Hex, Level, PaymentRequest, Purchase, RequestReceipt } from "./api.js";
-import { putsUpFence } from "./declines.js";
 import {
   DeclinedError,
   DeniedError,
@@ -41,7 +40,6 @@ export class RequestResolver {
 
   /** Is for a caller that cannot make another attempt. */
   async resolve(attempt: Purchase, no: unknown, seq: number): Promise<RequestReceipt> {
-    if (no instanceof DeclinedError && no.isNews && putsUpFence(no.receipt)) throw no;
     const paid = await this.after(attempt, no, seq);
     if (paid) return paid;
     throw no instanceof DeclinedError && !no.isNews ? othersMayPay(no) : this.whileOpen(no);

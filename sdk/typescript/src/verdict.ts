@@ -11,7 +11,6 @@ import {
   UnprovenError,
 } from "./errors.js";
 import { rank } from "./level.js";
-import { putsUpFence } from "./declines.js";
 import { marksRequest } from "./purchase.js";
 
 /** What a client has checked against the validators' keys, apart from a denial and a claim of an expiry. */
@@ -81,8 +80,7 @@ const unresolved = new WeakSet<object>();
 export function ofAttempt(error: unknown, purchase?: { salt: Hex }): unknown {
   const decline = error instanceof DeclinedError ? error : undefined;
   const salt = (decline?.receipt ?? purchase)?.salt;
-  const speaks =
-    decline && ((decline.isNews && putsUpFence(decline.receipt)) || decline.reason === "request_cancelled");
+  const speaks = decline?.reason === "request_cancelled";
   if (neverExecutes(error) && salt && marksRequest(salt) && !speaks) unresolved.add(error as Error);
   return error;
 }

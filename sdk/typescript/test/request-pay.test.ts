@@ -152,6 +152,47 @@ test("a wallet is told of the request, and not of one attempt", { timeout: 180_0
     await Promise.all([...sales.slice(0, 3), split, { holdMs: 60_000, lifetimeMs: 86_400_000 }].map(check));
   });
 
+  await t.test("an attempt that was saved as JSON speaks of its request", async () => {
+    const check = async (sale: object) => {
+      const [poor, bill] = [sdk.Key.generate(), client.newRequest({ payee, amount: 10n, ...sale })];
+      const attempt = client.purchaseFor(bill, poor.address, await client.fenceFor(bill, poor.address));
+      const saved: sdk.Purchase = JSON.parse(JSON.stringify(attempt));
+      const no = await client.pay(poor, saved).catch((no) => no);
+      assert.deepEqual([no.reason, sdk.safeToPayAfresh(no)], ["insufficient_funds", true]);
+      await topUp(poor.address);
+      const { id } = await client.payRequest(poor, bill);
+      const signed = JSON.parse(JSON.stringify(await sdk.signOffline(poor, saved, client.lanes())));
+      for (const again of [client.pay(poor, saved), client.relay(signed)]) assert.equal((await again).id, id);
+    };
+    await Promise.all(sales.slice(0, 3).map(check));
+  });
+
+  await t.test("an attempt that another sent is no news to its wallet", async (t) => {
+    const wallet = await sdk.Client.connect({ urls: devnet.validators });
+    t.after(() => wallet.close());
+    const [{ call }, tricks] = [Connection.prototype, new Map<string, "fail" | "accept">()];
+    t.mock.method(Connection.prototype, "call", async function (this: Connection, ...asked: Parameters<typeof call>) {
+      const answer: any = await call.apply(this, asked);
+      const trick = asked[0] === "kestrel_send" && tricks.get(answer.id);
+      if (trick === "fail" && tricks.delete(answer.id)) throw new Error("the answer is lost");
+      return trick ? { acceptance: { last_slot: Math.floor(Date.now() / 500) }, ...answer } : answer;
+    });
+    const check = async (trick: "fail" | "accept", sent: boolean, next: sdk.Client) => {
+      const [poor, link] = [sdk.Key.generate(), client.newRequest({ payee, amount: 10n, lifetimeMs: 86_400_000 })];
+      const attempt = wallet.purchaseFor(link, poor.address, await wallet.fenceFor(link, poor.address));
+      const first = await sdk.signOffline(poor, attempt, client.lanes());
+      await assert.rejects(client.relay(first));
+      await topUp(poor.address);
+      const stop = new AbortController();
+      const options = { onAttempt: () => sent || stop.abort(), signal: stop.signal };
+      const later = await next.payRequest(poor, link, options).catch(() => undefined);
+      tricks.set(sdk.purchaseId(attempt), trick);
+      if (sent) assert.equal((await wallet.relay(first)).id, later!.id);
+      else await assert.rejects(wallet.relay(first), sdk.UndecidedError);
+    };
+    await Promise.all([check("fail", false, client), check("accept", true, client), check("accept", false, wallet)]);
+  });
+
   await t.test("no clock and no acceptance makes an old decline news", async (t) => {
     const [poor, bill] = [sdk.Key.generate(), client.newRequest({ payee, amount: 10n })];
     const first = client.purchaseFor(bill, poor.address);
