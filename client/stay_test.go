@@ -7,6 +7,8 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/client"
+	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/lab/memnet"
 )
 
@@ -66,5 +68,21 @@ func TestANodeThatKeepsSayingPendingHoldsNoWait(t *testing.T) {
 		ctx, cancel := context.WithTimeout(f.ctx, 4*time.Second)
 		defer cancel()
 		must(t, errorOf(f.Await(ctx, paid.ID, chain.Final)))
+	})
+}
+
+func TestKnownIssueANodeThatKeepsSayingPendingHoldsAPayerWithoutAHedge(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := startIn(t, chain.LatestProtocol, 2)
+		f.Run()
+		purchase, urls := f.prepare(1, 50*time.Second), []string{f.altering(api.MethodPayment, stillPending), f.Nodes[1].URL}
+		wallet, err := client.Connect(f.ctx, client.Config{DialContext: f.DialContext, URLs: urls, NoHedging: true})
+		must(t, err)
+		defer wallet.Close()
+		ctx, cancel := context.WithTimeout(f.ctx, 10*time.Second)
+		defer cancel()
+		_, err = wallet.Pay(ctx, f.AccountKeys[0], purchase, chain.Final)
+		must(t, errorOf(f.Await(f.ctx, purchase.ID(), chain.Final)))
+		knownissue.Expect(t, "a paid purchase stays undecided beside an honest node", err != nil)
 	})
 }
