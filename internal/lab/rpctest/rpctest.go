@@ -67,6 +67,8 @@ type Node struct {
 	URL string
 	// Stop ends its server, and returns once it has ended.
 	Stop func()
+	// LeastLag is a time.Duration that it cannot rule out, like a read node. LagLooks counts the questions about its lag.
+	LeastLag, LagLooks atomic.Int64
 
 	cluster *Cluster
 
@@ -87,10 +89,12 @@ func (n *Node) Trail(lasts time.Duration) {
 
 // lag is as in rpc.Config.
 func (n *Node) lag() time.Duration {
+	n.LagLooks.Add(1)
+	least := time.Duration(n.LeastLag.Load())
 	if since := n.trailsSince.Load(); since != nil {
-		return time.Since(*since)
+		return max(time.Since(*since), least)
 	}
-	return 0
+	return least
 }
 
 // An Interceptor takes the place of a node's Submit.

@@ -16,7 +16,10 @@ import (
 const (
 	// longestLag is how long a send waits for that. It leaves its lane time to answer, before the libraries take the node for dead.
 	longestLag = time.Second
-	lagPoll    = 10 * time.Millisecond
+	// A held send looks at the chain at once, and then every lagPoll. Each look comes a lagPoll later for each lagCrowd that its source has waiting.
+	// So junk costs the node little, and delays only its own source.
+	lagPoll, slowestLagPoll = 10 * time.Millisecond, 300 * time.Millisecond
+	lagCrowd                = 32
 )
 
 // restsOnState reports whether a refusal says "never" where a node may just have missed a receipt, a key, an issuer or a lane.
@@ -46,7 +49,12 @@ func (c *call) holdForLag(try func(known bool) (answered bool), giveUp func()) {
 	began := time.Now()
 	crowded := c.detachIn(c.server.lagging, &c.caller.source.lagging, longestLag, func(ctx context.Context) *api.Error {
 		var tried [2]uint64
-		for {
+		for least := time.Duration(0); ; least = lagPoll {
+			crowds := time.Duration(c.caller.source.lagging.count.Load() / lagCrowd)
+			if pause := min(least+crowds*lagPoll, slowestLagPoll); pause > 0 && !wait.For(ctx, pause) {
+				giveUp()
+				return nil
+			}
 			c.look() // This and the lag come first, so that the state which try reads is no older.
 			c.held = time.Since(began)
 			known := c.health.current() && (c.server.Lag == nil || c.held >= c.server.Lag())
@@ -55,10 +63,6 @@ func (c *call) holdForLag(try func(known bool) (answered bool), giveUp func()) {
 				if tried = at; try(known) {
 					return nil
 				}
-			}
-			if !wait.For(ctx, lagPoll) {
-				giveUp()
-				return nil
 			}
 		}
 	})

@@ -87,6 +87,25 @@ func TestAStaleNodeHoldsTheRepeatOfAnExpiredPurchaseUntilItKnows(t *testing.T) {
 	}
 }
 
+func TestACrowdOfHeldSendsIsSeldomLookedAt(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		const sends = 1000
+		f := start(t, rpc.Limits{})
+		payment := f.afterGrant(trails, 0, stranger)
+		f.node.LeastLag.Store(int64(550 * time.Millisecond))
+		var answers []<-chan outcome
+		for range sends {
+			answers = append(answers, f.begin(api.MethodSend, api.SendParams{Payment: payment.Append(nil)}))
+		}
+		for _, answer := range answers {
+			wantError(t, (<-answer).err, api.Deny(chain.KeyUnknown).Code, api.ScopeSend)
+		}
+		if looks := f.node.LagLooks.Load(); looks > 10*sends {
+			t.Errorf("%d sends took %d looks", sends, looks)
+		}
+	})
+}
+
 func TestKnownIssueANodeThatTrailsByOverASecondTurnsANewKeyAway(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		f := start(t, rpc.Limits{})
