@@ -9,6 +9,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/client"
+	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/node/rpc"
 )
@@ -62,5 +63,20 @@ func TestAKeyIsDeniedSoonAfterAStaleNodeHasAcceptedItsSend(t *testing.T) {
 			t.Errorf("got %v after %v", err, time.Since(began))
 		}
 		equal(t, f.has(cafe), 0)
+	})
+}
+
+func TestKnownIssueADenialThatAReadNodeHoldsTakesSeconds(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := startForgetful(t, 1000, rpc.Limits{})
+		f.Nodes[0].LeastLag.Store(int64(550 * time.Millisecond))
+		f.connectTo(f.Nodes[0].URL)
+		purchase, err := f.Prepare(client.Order{Payer: f.Address(0), Payee: cafe, Amount: 10})
+		must(t, err)
+		began := time.Now()
+		if _, err = f.Pay(f.ctx, client.OnBehalfOf(f.Address(0), f.AccountKeys[1]), purchase, chain.Final); !errors.Is(err, chain.KeyUnknown) {
+			t.Fatalf("got %v, want a denial", err)
+		}
+		knownissue.Expect(t, "a denial takes over 2.5 s", time.Since(began) > 2500*time.Millisecond)
 	})
 }

@@ -11,7 +11,7 @@ A lane judged a card's stamp, a transfer and a stopped account in the same way.
 
 **Fix.** [Lag holds a payment](../lag-holds-a-payment.md). A refusal that a later partial block might lift stands only once the node has all that was locked when the send arrived.
 
-**Cost.** A true denial takes about 0.1 s longer at a validator, and 0.6 s at a read node. A client hedges meanwhile.
+**Cost.** A true denial takes about 0.1 s longer at a validator, and 0.6 s at a read node. A client [hedges meanwhile](known-held-denials-set-off-hedges.md), which costs it seconds.
 
 **Test.** `TestLagHoldsASendAndNeverDeniesIt` and `TestAStaleNodeHoldsTheRepeatOfAnExpiredPurchaseUntilItKnows` in `internal/node/rpc`, `TestALaneThatLagsHoldsWhatItsOldStateWouldDeny` in `internal/node/validator`,
 and `TestAValidatorHasAllThatWasLockedWhenItSaysThatItKnows` in `internal/protocol/consensus`.
