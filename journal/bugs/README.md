@@ -523,6 +523,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [A paid purchase was denied after a snapshot](paid-purchase-is-denied-after-a-snapshot.md).
 - [A node that lacked the history refused a paid purchase as expired](paid-purchase-refused-as-expired.md).
 - [A wallet without a login never saw that its transfer was replaced](private-wallet-never-sees-its-replacement.md).
+- [A proposer denied a key whose grant was locked](proposer-denied-a-locked-key.md).
 - [A node without the whole history refused every transfer that came by `kestrel_send`](pruned-node-refuses-every-transfer.md).
 - [`kestrel receipt` called an Ethereum hash undecided](receipt-of-an-ethereum-hash.md).
 - [A node refused bytes that it had passed on, once eight slots had gone by](repeat-is-refused-after-eight-slots.md).
@@ -563,8 +564,11 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 ## Clients
 
 - **Open:** [A clock said whether a decline was new](a-clock-dated-a-decline.md).
+- **Open:** [A detour made an old decline news](a-detour-made-an-old-decline-news.md).
 - **Open:** [One attempt's end was called safe to pay afresh](an-attempts-end-was-called-safe.md).
 - **Open:** [A name's frozen first address won every race](frozen-address-wins-every-race.md).
+- **Open:** [A denial that a node holds takes seconds to reach the caller](known-held-denials-set-off-hedges.md).
+- **Open:** [A node that keeps saying `pending` holds a payer](known-pending-holds-a-payer.md).
 - **Open:** [A fence that the till cannot read overtakes a card](known-private-fence-overtakes-a-card.md).
 - **Open:** [A payout paid again under another form of its id](payout-id-from-another-machine-pays-again.md).
 - [A backlog's age left out a halt](a-backlogs-age-left-out-a-halt.md).
@@ -595,6 +599,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [A sale that was still on its way was called not refundable](a-revoked-sale-was-called-not-refundable.md).
 - [Rows that another run had paid were called unpaid](a-rivals-rows-were-called-unpaid.md).
 - [A row's receipt without a seq spoiled later reads](a-row-without-a-seq-spoiled-later-reads.md).
+- [A saved attempt's mark reached its request](a-saved-attempts-mark-reached-its-request.md).
 - [A saved use of a code missed its private fence](a-saved-use-of-a-code-missed-its-private-fence.md).
 - [A script paid a mistyped address](a-script-paid-a-mistyped-address.md).
 - [A till whose nodes were all silent looked online](a-silent-stream-looked-online.md).
@@ -1027,6 +1032,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - [A burst that was sent through another validator ended as `outcome_unknown`](forwarded-burst-ends-as-outcome-unknown.md).
 - [A link that had just filled was taken for a longer route, and accepted payments were lost](full-link-taken-for-longer-route.md).
 - [Losing half of the datagrams was worse than losing all](half-lost-datagrams-refuse-payments.md).
+- [Sends that were held for lag took a read node's cores](held-junk-took-a-read-nodes-cores.md).
 - [A hot lane ran its own link so full that it dropped payments](hot-lane-fills-its-own-link.md).
 - [Jitter made lanes refuse payments on idle links](jitter-refused-as-overloaded.md).
 - [A very busy lane refuses although its link has room](known-hot-lane-refuses.md).
