@@ -55,7 +55,7 @@ func (l *memberList) take(e edit, joined, left window) {
 			continue
 		}
 		l.stays[account], l.unsaved[account] = is, true
-		gain := is.gainOver(was)
+		gain := is.withPlansAfter(forever).gainOver(was.withPlansAfter(forever))
 		l.grew = l.grew || len(gain) > 0
 		for _, s := range gain.without(joined.from, forever) {
 			l.backdated = append(l.backdated, lateStay{account, s.joined.Time, s.left.Time})
@@ -112,7 +112,7 @@ func (l *memberList) lastSeenEdit(e edit) (last api.Timestamp) {
 	for _, stays := range l.stays {
 		for _, s := range stays {
 			for _, m := range [...]Moment{s.joined, s.left} {
-				if m != MomentAt(m.Time) && !e.saved {
+				if m.Locked < planned && !e.saved {
 					last = max(last, m.Time)
 				}
 			}

@@ -36,6 +36,9 @@ func (m Moment) compare(other Moment) int {
 
 func (m Moment) before(other Moment) bool { return m.compare(other) < 0 }
 
+// planned is the Locked of a date that was still ahead when it was last read. No chain reaches it, so such a moment too goes by its time alone.
+const planned = math.MaxInt64 - 1
+
 func earlierOf(a, b Moment) Moment { return slices.MinFunc([]Moment{a, b}, Moment.compare) }
 func laterOf(a, b Moment) Moment   { return slices.MaxFunc([]Moment{a, b}, Moment.compare) }
 
@@ -96,6 +99,7 @@ type history []stay
 // A date always counts, whether it is past or ahead, and whenever the index reads it.
 // The sighting serves only for the ends of stays that have no date. To read the same lines again changes nothing.
 func (h history) read(lines []line, seen sighting) history {
+	h = h.rescheduled(lines, seen.left)
 	joined, left := h.narrow(seen.joined), h.narrow(seen.left)
 	if s, found := h.lastBy(laterOf(joined.to, left.to)); found && left.to != (Moment{}) && !s.joined.before(left.to) && s.left == forever {
 		left.to = Moment{s.joined.Locked, s.joined.Time + 1} // However brief it was, a line that comes back may go on with it.
@@ -121,7 +125,53 @@ func (h history) read(lines []line, seen sighting) history {
 		}
 		h = h.with(stay{l.since, l.until, certain})
 	}
+	return h.withPlansAfter(laterOf(joined.to, left.to))
+}
+
+// withPlansAfter marks the dates after a moment as planned, and no others.
+func (h history) withPlansAfter(now Moment) history {
+	h = slices.Clone(h)
+	for i := range h {
+		for _, m := range [...]*Moment{&h[i].joined, &h[i].left} {
+			if now.Time < m.Time && *m != forever && m.Locked >= planned {
+				m.Locked = planned
+			} else if m.Locked == planned {
+				*m = MomentAt(m.Time)
+			}
+		}
+	}
 	return h
+}
+
+// rescheduled takes back the planned dates that were still ahead when a window began, and that the lines no longer have. The result has no marks.
+func (h history) rescheduled(lines []line, w window) history {
+	marked, h := h, h.withPlansAfter(forever)
+	isPlan := func(m Moment) bool { return m.Locked == planned && w.from.before(m) }
+	rest := h
+	for i, s := range h {
+		if s.doubt != certain {
+			continue
+		}
+		movesStart := func(l line) bool {
+			isNew := !slices.ContainsFunc(h, func(other stay) bool { return other.joined == l.since })
+			return l.hasSince && isNew && s.joined.before(l.since) || !l.hasSince && l.covers(s.joined)
+		}
+		if isPlan(marked[i].joined) && !h.adjoins(i) && !slices.ContainsFunc(lines, func(l line) bool { return l.since == s.joined }) && slices.ContainsFunc(lines, movesStart) {
+			rest = rest.without(s.joined, s.left)
+			continue
+		}
+		if !isPlan(marked[i].left) || h.adjoins(i+1) || slices.ContainsFunc(lines, func(l line) bool { return l.until == s.left }) {
+			continue
+		}
+		from := laterOf(w.from, s.joined)
+		switch own := slices.IndexFunc(lines, func(l line) bool { return l.covers(from) }); {
+		case own < 0 && !w.to.before(s.left): // Its line was deleted, perhaps before the date.
+			rest = rest.with(stay{from, s.left, leftUnseen})
+		case own >= 0 && (i == len(h)-1 || !h[i+1].joined.before(lines[own].until)):
+			rest = rest.with(stay{s.joined, laterOf(s.left, lines[own].until), certain})
+		}
+	}
+	return rest
 }
 
 // withUndated adds the stay of a line that has no member_since. It goes on with a known stay, or else begins in a window.
@@ -177,6 +227,9 @@ func (h history) adjoins(i int) bool { return i > 0 && i < len(h) && h[i-1].left
 // endAt ends the stay that goes on at a member_until, with any doubt about its end. cameBack says that an undated line follows.
 func (h history) endAt(until Moment, cameBack bool) history {
 	last := h.around(until)
+	if last < 0 { // It may say that a planned stay never began.
+		last = slices.IndexFunc(h, func(s stay) bool { return s.joined == until && s.doubt == leftUnseen })
+	}
 	if last < 0 || h[last].doubt == joinedUnseen && cameBack {
 		return h
 	}

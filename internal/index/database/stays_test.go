@@ -167,6 +167,7 @@ func (s *groupStory) edit(account int, dates bool) {
 	leaves := last != nil && last.Until.IsZero()
 	switch {
 	case last != nil && (!last.Since.Before(now) || !last.Until.Before(now)): // A date is still ahead.
+		s.reschedule(account, dates)
 		return
 	case s.faulty && (leaves || !dates): // The earlier members are served, and an undated newcomer counts from the fault's start.
 		return
@@ -190,6 +191,34 @@ func (s *groupStory) edit(account int, dates bool) {
 		*lines, last.Until = (*lines)[:len(*lines)-1], at
 	}
 	s.note("account %d leaves: %v, dated: %v, in %v", account, leaves, dates, at.Sub(now))
+	s.write()
+}
+
+// reschedule changes a date that is still ahead. Without dates, the move is made at once or called off.
+func (s *groupStory) reschedule(account int, dates bool) {
+	lines, span, now := &s.lines[account], &s.spans[account][len(s.spans[account])-1], time.Now()
+	if s.faulty || s.blind[account] || span.Since.Equal(span.Until) || !dates && !s.read[account] {
+		return
+	}
+	last, joins, at := &(*lines)[len(*lines)-1], span.Until.IsZero(), now.Add(time.Duration(s.random.IntN(5))*storyRound)
+	if s.read[account] = false; !dates {
+		s.blind[account], s.undated[account] = !s.isWatching(), true
+	}
+	switch {
+	case dates && joins:
+		last.Since, span.Since = at, at
+	case dates:
+		last.Until, span.Until = at, at
+	case joins && s.random.IntN(2) == 0:
+		last.Since, span.Since = time.Time{}, now
+	case joins:
+		*lines, span.Until = (*lines)[:len(*lines)-1], span.Since
+	case s.random.IntN(2) == 0 && span.Since.Before(now):
+		*lines, span.Until = (*lines)[:len(*lines)-1], now
+	default:
+		last.Until, span.Until = time.Time{}, time.Time{}
+	}
+	s.note("account %d is rescheduled, dated: %v, to %v", account, dates, *span)
 	s.write()
 }
 
@@ -287,11 +316,17 @@ func tellStory(t *testing.T, seed uint64, rest func(*groupStory)) {
 
 // run leaves so many edits in four undated.
 func (s *groupStory) run(undatedOdds int) {
+	previous := 0
 	for range 16 {
 		s.pass(storyRound/4, false)
 		s.sell()
 		s.pass(storyRound/4, s.random.IntN(3) > 0)
-		s.edit(s.random.IntN(storyAccounts), s.random.IntN(4) >= undatedOdds)
+		account := s.random.IntN(storyAccounts)
+		if s.random.IntN(3) == 0 { // Its date may still be ahead.
+			account = previous
+		}
+		s.edit(account, s.random.IntN(4) >= undatedOdds)
+		previous = account
 		s.pass(storyRound/4, false)
 		s.fault()
 		s.pass(storyRound/4, false)
@@ -396,4 +431,54 @@ func TestADatedAbsenceCountsBesideAnEditDuringARestore(t *testing.T) {
 		s.spans = s.lines
 		s.compare()
 	})
+}
+
+// Accounts 0 and 1 are due to leave and to join. That is changed while the index is stopped, and it starts after the first date.
+func TestADateThatIsChangedUnseenBeforeItComes(t *testing.T) {
+	for name, c := range map[string]struct {
+		// change returns the new lines and the truth.
+		change func(now, due time.Time) (lines, spans [2][]access.Stay)
+		// waits has the accounts whose sales may wait for a date.
+		waits [storyAccounts]bool
+	}{
+		"postponed": {change: func(_, due time.Time) (lines, spans [2][]access.Stay) {
+			lines = [2][]access.Stay{{{Until: due.Add(time.Hour)}}, {{Since: due.Add(time.Hour)}}}
+			return lines, lines
+		}},
+		"postponed a little": {change: func(_, due time.Time) (lines, spans [2][]access.Stay) {
+			lines = [2][]access.Stay{{{Until: due.Add(storyRound)}}, {{Since: due.Add(storyRound)}}}
+			return lines, lines
+		}},
+		"called off": {waits: [storyAccounts]bool{1: true}, change: func(_, due time.Time) (lines, spans [2][]access.Stay) {
+			return [2][]access.Stay{{{}}, nil}, [2][]access.Stay{{{}}, {{Since: due, Until: due}}}
+		}},
+		"made at once": {waits: [storyAccounts]bool{true, true}, change: func(now, _ time.Time) (lines, spans [2][]access.Stay) {
+			return [2][]access.Stay{nil, {{}}}, [2][]access.Stay{{{Until: now}}, {{Since: now}}}
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tellStory(t, 0, func(s *groupStory) {
+				due := time.Now().Add(2 * storyRound)
+				s.lines[0], s.lines[1] = []access.Stay{{Until: due}}, []access.Stay{{Since: due}}
+				s.write()
+				s.sellAndWait()
+				s.stop()
+				lines, spans := c.change(time.Now(), due)
+				copy(s.lines[:], lines[:])
+				copy(s.spans[:], spans[:])
+				s.blind = c.waits
+				s.write()
+				for range 3 {
+					s.sellAndWait()
+				}
+				s.start()
+				s.sellAndWait()
+				s.compare()
+				s.lines, s.blind = s.spans, [storyAccounts]bool{}
+				s.write()
+				s.sellAndWait()
+				s.compare()
+			})
+		})
+	}
 }
