@@ -128,11 +128,7 @@ var questions = map[string]question{
 		return fmt.Sprint(err), err
 	},
 	api.MethodRequest: func(ctx context.Context, m *market) (any, error) {
-		paid, err := m.AwaitRequest(ctx, m.link, chain.Final)
-		if paid.Record != nil { // The ledger proves what a node calls pruned.
-			paid, err = m.Await(ctx, paid.ID, chain.Final)
-		}
-		return m.gist(paid, err)
+		return m.gist(m.AwaitRequest(ctx, m.link, chain.Final))
 	},
 	api.MethodAct: func(ctx context.Context, m *market) (any, error) { return nil, errorOf(m.Submit(ctx, m.issue)) },
 	api.MethodBalance: func(ctx context.Context, m *market) (any, error) {

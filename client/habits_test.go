@@ -109,6 +109,13 @@ func payAfterAnOldDecline(ctx context.Context, m *market) (any, error) {
 // A node keeps to one lie. Alone, it gets nothing false believed. Beside an honest node, the call gives the truth.
 func TestNoLastingLieIsBelievedOrKeepsACallFromEnding(t *testing.T) {
 	all := maps.Clone(questions)
+	all[api.MethodRequest] = func(ctx context.Context, m *market) (any, error) {
+		paid, err := m.AwaitRequest(ctx, m.link, chain.Final)
+		if err == nil && paid.Record != nil { // The ledger proves what a node calls pruned.
+			paid, err = m.Await(ctx, paid.ID, chain.Final)
+		}
+		return m.gist(paid, err)
+	}
 	for _, method := range []string{api.MethodNetwork, api.MethodStatus, api.MethodRequest} {
 		all[method+" after an old decline"] = payAfterAnOldDecline
 	}

@@ -23,3 +23,4 @@ So did the four cases of `TestADateThatIsChangedUnseenBeforeItComes`.
 
 **Cost.** To bring a member back by clearing its `member_until`, in a stop that began before that date, looks like calling off its move. The group then hears of the absence's sales. The manual asks for a line for each stay.
 Likewise a planned newcomer's line that is deleted after its date, and added again with a later one in the same stop, looks postponed. The schema is unchanged.
+No index can see edits that undo each other while it is stopped, as `TestKnownIssueAMemberThatLeavesAndIsPutBackWithinOneStopHasStayed` shows.

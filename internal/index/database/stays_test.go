@@ -14,6 +14,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/access"
+	"kestrel/internal/lab/knownissue"
 )
 
 // A groupStory is a random story of one group and its index. Each round has a sale of every account, and then perhaps an edit and a fault.
@@ -478,6 +479,28 @@ func TestADateThatIsChangedUnseenBeforeItComes(t *testing.T) {
 				s.write()
 				s.sellAndWait()
 				s.compare()
+			})
+		})
+	}
+}
+
+func TestKnownIssueAMemberThatLeavesAndIsPutBackWithinOneStopHasStayed(t *testing.T) {
+	for name, leave := range map[string]func() []access.Stay{
+		"by deleting its line": func() []access.Stay { return nil },
+		"by a date":            func() []access.Stay { return []access.Stay{{Until: time.Now().Add(storyRound / 4)}} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			tellStory(t, 0, func(s *groupStory) {
+				s.stop()
+				s.lines[0] = leave()
+				s.write()
+				s.sellAndWait()
+				whileAway := storySale{0, len(s.blocks)}
+				s.lines[0] = []access.Stay{{}}
+				s.write()
+				s.start()
+				s.sellAndWait()
+				knownissue.Expect(s.t, "the group hears of a sale from the absence", s.heard[whileAway])
 			})
 		})
 	}

@@ -69,7 +69,7 @@ func (q query) put(f *fixture, conn *client.Conn) claim {
 // repeats reports whether a full node's claim says the same, or has only gone on from it.
 func (c claim) repeats(full claim) bool {
 	if state := c.facts["state"]; c.stale && full.facts["state"] == string(api.StateExpired) {
-		return state == string(api.StateExpired) || state == string(api.StateDropped) || state == string(api.StateCancelled)
+		return state == string(api.StateExpired) || state == string(api.StateDropped)
 	}
 	return reflect.DeepEqual(c.facts, full.facts) && (c.level < full.level || c.level == full.level && c.scope == full.scope)
 }
@@ -173,6 +173,9 @@ func (l *subscriber) take(event api.Event) {
 }
 
 func (l *subscriber) revoke(event *api.Event) {
+	if event.Position.Seq < l.locked {
+		l.faults = append(l.faults, fmt.Sprintf("a revocation to %d takes back the lock of %d", event.Position.Seq, l.locked))
+	}
 	listed := slices.Clone(event.Receipts)
 	l.rewound = l.rewound || len(l.partials) == 0
 	for last := len(l.partials) - 1; last >= 0 && l.partials[last].Position.Seq > event.Position.Seq; last-- {

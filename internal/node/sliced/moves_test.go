@@ -201,7 +201,11 @@ func TestARevokedPurchaseThatExecutesInAnotherHomeIsNotCalledPending(t *testing.
 		if answer := ask(api.PaymentParams{Cursor: shown.Cursor}); answer.State != api.StateUnknown || !answer.Revoked {
 			f.Errorf("with the cursor it is %q, and revoked: %t", answer.State, answer.Revoked)
 		}
-		if answer := ask(api.PaymentParams{Wait: chain.Final}); answer.State != api.StateFinal {
+		if answer := ask(api.PaymentParams{}); answer.State.Level() < chain.Locked {
+			f.Errorf("without the cursor it is %q", answer.State)
+		}
+		time.Sleep(timeout)
+		if answer := ask(api.PaymentParams{}); answer.State != api.StateFinal {
 			f.Errorf("without the cursor it is %q", answer.State)
 		}
 	})

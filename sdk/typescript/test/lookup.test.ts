@@ -1,9 +1,11 @@
 import assert from "node:assert/strict";
 import dns from "node:dns";
 import { once } from "node:events";
+import http from "node:http";
 import { createServer, type AddressInfo } from "node:net";
 import { test } from "node:test";
 import { WebSocketServer } from "ws";
+import { Client } from "../src/client.js";
 import { Connection } from "../src/connection.js";
 
 test("a slow look-up fails only an impatient dial, is shared, and is no round trip", { timeout: 60_000 }, async (t) => {
@@ -28,6 +30,22 @@ test("a slow look-up fails only an impatient dial, is shared, and is no round tr
     asked.mock.calls.map((call) => call.arguments[0]),
     ["short"],
   );
+});
+
+test("a first connection waits for its look-up, long past its patience", { timeout: 60_000 }, async (t) => {
+  const node = http.createServer((_, response) => response.writeHead(418).end()).listen(0, "127.0.0.1");
+  t.after(() => node.close());
+  await once(node, "listening");
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  t.mock.method(dns, "lookup", async (_host: string, _options: object, done: (...all: unknown[]) => void) => {
+    for (let second = 0; second < 20; second++) {
+      await new Promise(setImmediate);
+      t.mock.timers.tick(1000);
+    }
+    done(null, [{ address: "127.0.0.1", family: 4 }]);
+  });
+  const url = `http://slow.test:${(node.address() as AddressInfo).port}`;
+  await assert.rejects(Client.connect({ urls: [url] }), /response: 418/);
 });
 
 test("an address that takes connections and says nothing is passed over", { timeout: 60_000 }, async (t) => {
