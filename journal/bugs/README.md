@@ -781,6 +781,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 ## Index
 
 - **Open:** [An index that skipped the past could not refund some sales that it held](a-new-index-could-not-refund-its-sales.md).
+- **Open:** [A postponed move kept its first date](a-postponed-move-kept-its-first-date.md).
 - **Open:** [After a drop, sums of refunds were too low](drop-changes-later-refund-totals.md).
 - **Open:** [An index 440 ms from its node called itself stale](known-far-index-is-stale.md).
 - **Open:** [A halt holds all webhooks, also retries that are due](known-halt-holds-webhooks.md).
