@@ -123,15 +123,17 @@ func (n keyNotes) checkColdStart(act *chain.Act, excused []chain.Hash) error {
 }
 
 func (n keyNotes) acts() (acts []*chain.Act, err error) {
-	for _, folder := range n.folders {
+	seen := map[string]bool{}
+	for _, folder := range slices.Concat(n.folders, n.named) {
 		files, err := os.ReadDir(folder)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
 		}
 		for _, file := range files {
-			if !strings.HasPrefix(file.Name(), n.prefix+".") || !strings.HasSuffix(file.Name(), actNote) {
+			if !strings.HasPrefix(file.Name(), n.prefix+".") || !strings.HasSuffix(file.Name(), actNote) || seen[file.Name()] {
 				continue
 			}
+			seen[file.Name()] = true
 			act, path := new(chain.Act), filepath.Join(folder, file.Name())
 			text, err := os.ReadFile(path)
 			if err == nil {

@@ -47,6 +47,21 @@ func TestKnownIssueACopyOfAKeySignsASecondSuccessor(t *testing.T) {
 	})
 }
 
+func TestAKeyThatMovesBehindALinkKeepsItsNotes(t *testing.T) {
+	name, moved := filepath.Join(t.TempDir(), "key"), filepath.Join(t.TempDir(), "key")
+	notes := func() keyNotes { return notesOf(name, chain.PublicKey{1}, chain.Hash{2}) }
+	succeed(t, os.WriteFile(name, nil, 0o600))
+	succeed(t, notes().add(&chain.Act{Change: new(chain.SetReserve)}))
+	for _, moves := range []bool{false, true} {
+		if moves {
+			succeed(t, errors.Join(os.Rename(name, moved), os.Symlink(moved, name)))
+		}
+		if acts, err := notes().acts(); len(acts) != 1 {
+			t.Errorf("after a move: %t, it knows of %d acts, %v", moves, len(acts), err)
+		}
+	}
+}
+
 func TestAKeySignsNoOrderToResumeFromBeforeWhatItHasSigned(t *testing.T) {
 	onVirtualClock(t, func(t *testing.T, w *wallet) {
 		network := w.Network.Network

@@ -41,3 +41,18 @@ func TestValidatorsThatNoSealNeedsDoNotSlowTheChain(t *testing.T) {
 		t.Errorf("the figures are %v", result.Figures)
 	}
 }
+
+func TestAValidatorThatIsOnlyFarDoesNotSlowTheChain(t *testing.T) {
+	if testing.Short() || raceDetector {
+		t.Skip("it simulates a busy network")
+	}
+	t.Parallel()
+	r, schedule, err := lightScenario(t, `"validators": 3, "readers": 0, "rate": 2500, "duration": "10s"`).prepare(1, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	r.w.after(r.start+time.Second, func() { r.wires.hosts[2].delay = 700 * ms })
+	if result := r.w.play(1, func() { r.play(schedule); r.report() }); result.Figures[Overloaded] > 0 {
+		t.Errorf("the figures are %v", result.Figures)
+	}
+}

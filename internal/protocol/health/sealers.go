@@ -75,16 +75,18 @@ func (m *Monitor) measureSealers(w *Work) Flow {
 	now, elapsed := m.env.Now, max(m.env.Now-m.measuredAt, time.Millisecond)
 	var room [chain.MaxValidators]Flow
 	flows, usual := room[:0], median(m.Detector, w.Locked, func(v chain.Validator) uint64 { return m.progress[v].Locked })
-	count := func(v chain.Validator, locked uint64, said *Report) {
+	count := func(v chain.Validator, locked uint64, said *Report, roundTrip time.Duration) {
 		f := &m.followers[v]
 		if f.update(now, elapsed, locked, m.tally.between(f.locked, locked)); f.counts(now) && said.Backoff == 0 {
+			// A long route is no backlog, though a backlog lengthens the round trip too. SealLag allows for a usual route.
+			lag := max(timeBetween(locked, usual)-max(roundTrip-chain.PartialInterval-said.Backlog, 0), 0)
 			// One that races through history with few payments shows no limit of its own.
-			flows = append(flows, Flow{max(f.throughput, f.pace/2*m.load.Throughput), timeBetween(locked, usual)})
+			flows = append(flows, Flow{max(f.throughput, f.pace/2*m.load.Throughput), lag})
 		}
 	}
-	count(m.Self, w.Locked, &m.own)
+	count(m.Self, w.Locked, &m.own, 0)
 	for v := range m.Living() {
-		count(v, m.progress[v].Locked, &m.flows.peers[v].Report)
+		count(v, m.progress[v].Locked, &m.flows.peers[v].Report, m.Peers[v].RoundTrip())
 	}
 	return lastNeeded(flows, m.env.Network.Supermajority())
 }
