@@ -12,6 +12,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 
 - **Open:** [Two procedures of the manual ended sealing for good](procedures-end-sealing.md).
 - **Open:** [A second successor could be signed](two-successors-double-the-money.md).
+- [An operator's key that moved behind a link forgot what it had signed](a-moved-key-forgot-its-notes.md).
 - [An abandoned archive took its branch back from its bucket](abandoned-archive-refills-its-branch.md).
 - [After a restart, subscribers and the index were told that undone payments were final](abandoned-rows-become-final.md).
 - [An abandoned node could not be read if the chosen side had an epoch with its number](abandoned-side-with-the-same-epoch-number-cannot-be-read.md).
@@ -152,6 +153,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 
 ## Halts
 
+- **Open:** [Long routes keep a new validator out for a minute](known-long-routes-keep-a-newcomer-out.md).
 - **Open:** [An old disk's guess cost a sound validator its proof, and the chain waited](old-disks-guess-costs-a-proof.md).
 - **Open:** [The proofs of epochs outgrew the relay's message, and no new read node could follow](proofs-of-epochs-outgrow-the-relay.md).
 - **Open:** [Sealing ends for good if a dead validator is removed while another is on a new host](removing-a-dead-validator-ends-sealing.md).
@@ -1016,6 +1018,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: st
 - **Open:** [Links that shrink still drop accepted payments](known-thin-links.md).
 - [A busy lane kept accepted payments past their last slot](a-busy-lane-kept-what-it-had-accepted.md).
 - [A busy neighbour starved the only checker of signatures](a-busy-neighbour-starved-the-only-checker.md).
+- [One far validator held the chain at 1,000 payments a second](a-far-validator-slowed-the-chain.md).
 - [An overloaded chain skipped a slot, and dropped all that was due in it](a-late-chain-skipped-a-slot.md).
 - [A validator fetched nothing for three seconds after its link had recovered](a-late-source-stays-failed.md).
 - [A pause left a validator's links with small packets](a-pause-left-links-with-small-packets.md).
