@@ -145,6 +145,7 @@ A new entry begins with its title, an empty line, and a line such as `> Area: co
 - **Open:** [Backing off a thin link](backing-off-a-thin-link.md). Validators behind a thin link ask for no sub-blocks, its read nodes keep to one stream, and its shops come home.
 - **Open:** [What a real client costs beside the load's wallets](cost-of-a-proof.md). Questions and proofs in binary, each anchor once for a connection, a crowd's absences together, and a line for purchases without room.
 - **Open:** [Lag holds a payment](lag-holds-a-payment.md). A node denies a payment only by a state that is provably no older than the send. No payment waits for two handovers, and a thin region keeps its stream.
+- **Open:** [Overloads and halts on hosts](limits-on-hosts.md). What the rules for held payments and lagging lanes do at full size.
 - **Open:** [Mending the brakes](mending-the-brakes.md). Crowds after a halt or a rush are spread and paced. Small MTUs and floods of questions get fewer payments refused. For longer routes and slow syncs that is unproven.
 - **Open:** [No node stays behind: the tables before and after](no-node-stays-behind.md). Forty validators on shared hosts, in three sittings. Retail keeps 300 ms at 100,000 a second where no host loses much over a third of its time, and not at 150,000.
 - **Open:** [Overloads: the untraced drops, the seals' pace, and deadlines](overloads-that-end.md). No thread of a lower priority; the chain waits for those that a seal needs; far proposers keep their term; each held payment has a deadline.
@@ -187,7 +188,6 @@ A new entry begins with its title, an empty line, and a line such as `> Area: co
 - [Links measured by lateness](lateness.md). Links are measured by how late sub-blocks arrive. That replaced those rules.
 - [The ledger on all cores, with only the money in order](ledger-side-by-side.md). Look-ups, trials of payments and the state root run on all cores. Only the money moves in order.
 - [Limits of scale](limits-of-scale.md). Estimates, from 0.1's costs, for a million payments a second and for 100 validators.
-- [Overloads and halts on hosts](limits-on-hosts.md). What the rules for held payments and lagging lanes do at full size.
 - [Validators that limp](limping-validators.md). A validator measures its own stalls, and the others route around it. A deposed proposer does not succeed itself.
 - [What a live validator spends beside the ledger](live-cost.md). Profiles of 40 validators on hosts: three small gains, what was not worth building, and why 17 µs is still out of reach.
 - [Can a node have its reserve without a setting?](memory-for-a-rush.md). The reserve stays a setting, since taking it once a rush has begun does harm. Both were built.

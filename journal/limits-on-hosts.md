@@ -37,10 +37,10 @@ Each was run once at each commit, and each failed the strict check. None had a w
 | **450,000 a second for 30 s:** accepted payments that were dropped | 0 | 0 | 0 |
 | late verdicts; the slowest | 101,112; 12.7 s | 73,334; 14.5 s | 0 |
 | sends that got no reply | 154 | 1,242 | 0 |
-| thousands final a second, in the best 3 s; the worst | 386; 218 | 379; 212 | 85% |
-| until the p99 is under 300 ms again | over 20 s | 20 s | 3 s |
+| thousands final a second, in the best 3 s; the worst | 386; 219 | 379; 212 | 85% |
+| until the p99 is under 300 ms again | over 20 s | about 20 s | 3 s |
 | **A halt of 20 s, at 60,000 a second:** until that p99 again | 6 s | 8 s | 3 s |
-| refused sends for each purchase of the halt | 13 | 12 | 8 |
+| refused sends for each purchase of the halt | 12 | 11 | 8 |
 | purchases begun after the halt that failed | 0 | 0 | 0 |
 | late verdicts | 209 | 559 | 0 |
 | **A power cut of all, at 100,000 a second:** purchases never paid | 0 | 0 | 0 |
