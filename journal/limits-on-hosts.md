@@ -71,3 +71,5 @@ These are alternating runs on a 32-core machine without IFMA, with seeds 77101 t
 | accepted and dropped | 8 / 42 / 0 | 0 / 0 / 0 |
 
 No cost stands out from the noise. At the machine's capacity, the earlier commit dropped accepted payments in two runs of three, and the later in none.
+
+The README's `proposer-dies.json --regions --strict` passed in three alternating runs of each commit, with new seeds. The p99 of 'paid' was 238 / 212 / 199 ms at the release 43d903e4, and 265 / 201 / 198 at 5bcc73a1. The machine lost 5% of its time in the run of 265, and at most 1.3% in the others.
